@@ -12,6 +12,8 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::Route;
 use understudy_protocol::time::HostTime;
 
+use super::path_comparison::{COMPARISON_SILENCE, PathComparison};
+
 /// The time between attempts to join, and between pings of a silent primary.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -107,6 +109,8 @@ pub(super) struct Discovery {
     next_backup_probe_at: HostTime,
     backup_probe_interval: Duration,
     next_spare_probe_at: HostTime,
+    /// Present while the path to the primary has been silent for `COMPARISON_SILENCE`.
+    path_comparison: Option<Box<PathComparison>>,
 }
 
 impl Discovery {
@@ -130,6 +134,7 @@ impl Discovery {
             next_backup_probe_at: now,
             backup_probe_interval: MIN_BACKUP_PROBE_INTERVAL,
             next_spare_probe_at: now,
+            path_comparison: None,
         };
         if let Some(route) = route {
             discovery.set_route(now, route);
@@ -147,9 +152,27 @@ impl Discovery {
     }
 
     /// Returns the time for which either direction of the path to the primary has carried nothing.
-    pub(super) fn get_reported_silence(&self, now: HostTime) -> Duration {
+    fn get_path_silence(&self, now: HostTime) -> Duration {
         let unacknowledged_age = self.unacknowledged.map(|packet| now - packet.sent_at);
         self.get_silence(now).max(unacknowledged_age.unwrap_or_default())
+    }
+
+    /// Returns the silence for the status in a data packet.
+    pub(super) fn get_reported_silence(&self, now: HostTime) -> Duration {
+        let silence = self.get_path_silence(now);
+        self.path_comparison.as_ref().map_or(silence, |it| it.limit_silence(now, silence))
+    }
+
+    /// Notes that the agent at `source` has answered a locate request with a route.
+    pub(super) fn record_locate_reply(&mut self, now: HostTime, source: SocketAddr) {
+        let (Some(comparison), Some(route)) = (&mut self.path_comparison, self.route) else {
+            return;
+        };
+        if source == route.primary {
+            comparison.record_primary_reply(now);
+        } else if source == route.backup {
+            comparison.record_backup_reply(now);
+        }
     }
 
     /// Notes that the data packet `number` has left for the primary.
@@ -178,6 +201,7 @@ impl Discovery {
             .is_none_or(|previous| (previous.epoch, previous.backup) != (route.epoch, route.backup))
         {
             self.restart_backup_probes(now);
+            self.path_comparison = None;
         }
         if previous_route.is_none_or(|previous| previous.spare != route.spare) {
             self.next_spare_probe_at = now;
@@ -233,6 +257,7 @@ impl Discovery {
         self.position_probe_at
             .into_iter()
             .chain(self.unacknowledged.and_then(|packet| packet.next_ping_at))
+            .chain(self.path_comparison.as_ref().and_then(|comparison| comparison.next_ping_at))
             .fold(probe_deadline.min(self.next_retry_at), HostTime::min)
     }
 
@@ -248,6 +273,7 @@ impl Discovery {
             }
             if let Some(route) = self.route.filter(|_| is_connected) {
                 self.queue_probes(now, &route);
+                self.compare_paths(now, &route);
             }
         }
         self.requests.pop_front()
@@ -300,6 +326,28 @@ impl Discovery {
         }
     }
 
+    fn compare_paths(&mut self, now: HostTime, route: &Route) {
+        if self.get_path_silence(now) < COMPARISON_SILENCE {
+            self.path_comparison = None;
+            return;
+        }
+        let comparison = self.path_comparison.get_or_insert_default();
+        let mut queue_request = |request| {
+            if !self.requests.contains(&request) {
+                self.requests.push_back(request);
+            }
+        };
+        if comparison.poll_locate_timer(now) {
+            queue_request((Request::Locate, route.primary));
+            queue_request((Request::Locate, route.backup));
+        }
+        if comparison.next_ping_at.is_some_and(|deadline| deadline <= now) {
+            comparison.next_ping_at =
+                comparison.is_only_backup_reachable(now).then_some(now + RETRY_INTERVAL);
+            queue_request((Request::Ping, route.backup));
+        }
+    }
+
     fn queue_probes(&mut self, now: HostTime, route: &Route) {
         if let Some(packet) = &mut self.unacknowledged
             && packet.next_ping_at.is_some_and(|deadline| deadline <= now)
@@ -326,7 +374,46 @@ impl Discovery {
 
 #[cfg(test)]
 mod tests {
+    use understudy_protocol::player::MAX_COUNTED_SILENCE;
+
     use super::*;
+
+    #[test]
+    fn a_long_silence_counts_only_while_the_backup_alone_answers_locate_requests() {
+        let [primary, backup, other] =
+            [1, 2, 3].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+        let route = Route { epoch: Epoch(1), primary, backup, spare: None };
+        // The agents answer from 100 s to 110 s. The counted pings are those from 105 s on.
+        for (answering_agents, expected_ping_counts) in [
+            (vec![], 0..1),
+            (vec![other], 0..1),
+            (vec![primary, backup], 0..1),
+            (vec![backup], 25..51),
+        ] {
+            let mut discovery = Discovery::new(HostTime(0), &[other], Some(route));
+            let mut ping_count = 0;
+            for milliseconds in (0..200_000).step_by(100) {
+                let now = HostTime(0) + Duration::from_millis(milliseconds);
+                while let Some((request, address)) = discovery.poll_request(now, true) {
+                    if request == Request::Locate
+                        && (100_000..110_000).contains(&milliseconds)
+                        && answering_agents.contains(&address)
+                    {
+                        discovery.record_locate_reply(now, address);
+                    }
+                    ping_count += u32::from(
+                        (request, address) == (Request::Ping, backup)
+                            && milliseconds >= 105_000
+                            && discovery.get_reported_silence(now) <= MAX_COUNTED_SILENCE,
+                    );
+                }
+            }
+            assert!(
+                expected_ping_counts.contains(&ping_count),
+                "{answering_agents:?}: {ping_count}"
+            );
+        }
+    }
 
     #[test]
     fn pings_the_spare_only_once_a_second_failure_is_possible() {

@@ -1,6 +1,7 @@
 //! One session with a match, without I/O.
 
 mod discovery;
+mod path_comparison;
 mod receive;
 mod relay;
 mod transmit;

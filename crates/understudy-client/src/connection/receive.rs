@@ -27,7 +27,7 @@ impl Connection {
         } else if let Some(answer) =
             decode_locate_reply(&self.token.secret, self.get_session_id(), packet)
         {
-            self.handle_locate_answer(answer);
+            self.handle_locate_answer(source, answer);
         }
     }
 
@@ -43,9 +43,12 @@ impl Connection {
         }
     }
 
-    fn handle_locate_answer(&mut self, answer: LocateAnswer) {
+    fn handle_locate_answer(&mut self, source: SocketAddr, answer: LocateAnswer) {
         let reason = match answer {
-            LocateAnswer::Route(route) => return self.offer_route(self.now, route),
+            LocateAnswer::Route(route) => {
+                self.offer_route(self.now, route);
+                return self.discovery.record_locate_reply(self.now, source);
+            }
             LocateAnswer::ArbiterUnavailable => {
                 self.join_deadline = self
                     .join_deadline

@@ -5,12 +5,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use understudy_protocol::player::SessionId;
+use understudy_protocol::player::message::decode_client_data;
+use understudy_protocol::player::packet::{PacketHeader, SessionKey};
+use understudy_protocol::player::{MAX_COUNTED_SILENCE, SessionId};
 use understudy_protocol::time::HostTime;
 
 /// The silences that count as a report. A player that stays deaf stops counting, so that it cannot
-/// cause one takeover after another.
-const REPORTED_SILENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(15);
+/// cause one takeover after another. A client that hears only the agent of the backup reports at most the limit.
+const REPORTED_SILENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=MAX_COUNTED_SILENCE;
 
 /// How long players must keep reporting to this standby. With the shortest reported silence, it is
 /// beyond the 1.5 s for which a primary may hold output while it replaces a silent backup.
@@ -53,6 +55,9 @@ const GATEWAY_JOIN_DURATION: Duration = Duration::from_secs(15);
 
 /// The longest gap in such a series. It outlasts the invitations of a few dead gateways.
 const MAX_GATEWAY_JOIN_GAP: Duration = Duration::from_secs(6);
+
+/// A standby follows one ended session at a time, and changes to another that sends a query after this time.
+const ENDED_SESSION_INTERVAL: Duration = Duration::from_millis(2_500);
 
 /// An unbroken series of joins that no primary has answered.
 #[derive(Debug, Clone, Copy)]
@@ -105,6 +110,15 @@ impl UnreachableReport {
     }
 }
 
+/// A session that has ended, and whose client has not received the close packet.
+#[derive(Debug)]
+struct EndedSessionReport {
+    key: SessionKey,
+    highest_packet_number: u64,
+    queried_at: HostTime,
+    report: Option<UnreachableReport>,
+}
+
 /// The latest count of the reports.
 #[derive(Debug, Default)]
 pub(super) struct ReachabilityMonitor {
@@ -115,6 +129,8 @@ pub(super) struct ReachabilityMonitor {
     gateway_joins: Option<JoinSeries>,
     /// The unanswered joins of one player since the match last had one, and its latest packet number.
     player_joins: Option<(SessionId, u64, JoinSeries)>,
+    /// A former player of a match that has none.
+    ended_session: Option<Box<EndedSessionReport>>,
 }
 
 impl ReachabilityMonitor {
@@ -154,6 +170,44 @@ impl ReachabilityMonitor {
 
     pub(super) fn clear_player_joins(&mut self) {
         self.player_joins = None;
+        self.ended_session = None;
+    }
+
+    /// Records a query of the ended session with `key` to a match without players.
+    pub(super) fn record_query(&mut self, now: HostTime, key: SessionKey, packet_number: u64) {
+        let keeps_session = self.ended_session.as_ref().is_some_and(|session| {
+            session.key.get_session_id() == key.get_session_id()
+                || now - session.queried_at < ENDED_SESSION_INTERVAL
+                || session.report.is_some_and(|report| now < report.expires_at)
+        });
+        if !keeps_session {
+            self.ended_session = Some(Box::new(EndedSessionReport {
+                key,
+                highest_packet_number: packet_number,
+                queried_at: now,
+                report: None,
+            }));
+        }
+    }
+
+    /// Counts a data packet of that session like one of the only player, if its client hears only the backup.
+    pub(super) fn handle_ended_session_packet(
+        &mut self,
+        now: HostTime,
+        header: &PacketHeader,
+        header_length: usize,
+        packet: &mut [u8],
+    ) -> Option<()> {
+        let session = self.ended_session.as_mut().filter(|session| {
+            session.key.get_session_id() == header.session_id
+                && session.highest_packet_number < header.packet_number
+        })?;
+        let (status, _) =
+            decode_client_data(session.key.open_packet(header, header_length, packet)?)?;
+        session.highest_packet_number = header.packet_number;
+        session.report = UnreachableReport::extend_series(session.report, now, status.silence, 0)
+            .filter(|_| status.silence == MAX_COUNTED_SILENCE);
+        Some(())
     }
 
     /// Counts the `reports` of `session_count` players, unless that was just done.
@@ -183,6 +237,8 @@ impl ReachabilityMonitor {
 
     pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
         now < self.unreachable_until
+            || (self.ended_session.as_ref().and_then(|session| session.report))
+                .is_some_and(|report| now < report.expires_at && report.is_conclusive(1))
             || self.player_joins.is_some_and(|(.., JoinSeries { first_at, last_at })| {
                 UNANSWERED_JOIN_DURATION.contains(&(last_at - first_at))
                     && now - last_at < REPORT_LIFETIME

@@ -51,6 +51,8 @@ impl PlayerSessions {
         }
         if let Some(&player) = self.players_by_session.get(&header.session_id) {
             self.handle_session_packet(player, source, &header, header_length, packet);
+        } else if header.packet_type == PacketType::ClientData && self.primary.is_none() {
+            self.reachability.handle_ended_session_packet(now, &header, header_length, packet);
         } else if let Some(identity) = header.identity
             && packet.len() == JOIN_PACKET_BYTES
             && (self.primary.is_some() || identity.is_gateway() || self.get_player_count() == 0)
@@ -75,6 +77,16 @@ impl PlayerSessions {
         request: JoinRequest,
     ) -> Option<ReplyBody> {
         let Some(primary) = &mut self.primary else {
+            // A primary ends the sessions of players that cannot hear it, and only its successor can tell them.
+            if matches!(request, JoinRequest::Query)
+                && !identity.is_gateway()
+                && self.replicated.get_ended_sessions().find_close(&identity).is_some_and(|close| {
+                    matches!(close.reason, CloseReason::TooSlow | CloseReason::IdleTimeout)
+                })
+            {
+                let key = self.admission.derive_key(&identity);
+                self.reachability.record_query(self.now, key, header.packet_number);
+            }
             // A client that has a cookie has heard the primary.
             if let JoinRequest::Create { port, cookie: JoinCookie([0, 0]) } = request
                 && self.admission.find_refusal(wall_time, &identity.claims, port).is_none()

@@ -33,6 +33,9 @@ pub const MAX_MESSAGE_BYTES: usize = 65_507;
 /// Further joins are refused when a match has this many sessions.
 pub const MAX_SESSION_COUNT: usize = 4096;
 
+/// The longest reported silence that a backup counts as evidence against the primary.
+pub const MAX_COUNTED_SILENCE: std::time::Duration = std::time::Duration::from_secs(15);
+
 /// The offset of the match identifier in every client packet: 8 big-endian bytes, not encrypted.
 pub const MATCH_ID_OFFSET: usize = 1;
 

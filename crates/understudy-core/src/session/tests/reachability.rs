@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use understudy_protocol::player::{CloseReason, LocateAnswer};
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::TokenClaims;
 
 use super::failover::watch_reachability;
 use super::game::Behavior;
+use super::lifecycle::expect_close;
 use super::network::Conditions;
 use super::world::{UDP_PORT, World};
 
@@ -76,5 +78,45 @@ fn unanswered_joins_count_only_in_an_empty_match_and_with_a_valid_token() {
         // A player that never gets an answer stops counting.
         world.run_for(Duration::from_secs(16));
         assert!(!watch_reachability(&mut world, Duration::from_secs(5)));
+    }
+}
+
+#[test]
+fn players_that_hear_only_the_backup_report_a_primary_that_has_ended_their_sessions() {
+    for is_deaf in [true, false] {
+        let mut world = World::new(5, Conditions::PERFECT, Behavior::TICKING);
+        world.connect_players(UDP_PORT, 3);
+        let route = world.primary.as_ref().unwrap().sessions.get_route().unwrap();
+        block_primary(&mut world, 0..3);
+        world.players.iter_mut().for_each(|player| player.is_deaf = true);
+        world.run_for(Duration::from_secs(40));
+        assert_eq!(world.backup.sessions.get_player_count(), 0);
+        world.locate_answer = Some(LocateAnswer::Route(route));
+        world.players.iter_mut().for_each(|player| player.is_deaf = is_deaf);
+        assert_eq!(watch_reachability(&mut world, Duration::from_secs(10)), !is_deaf);
+        if !is_deaf {
+            world.crash_primary();
+            world.take_over();
+            expect_close(&mut world, 0, CloseReason::IdleTimeout);
+            assert!(!watch_reachability(&mut world, Duration::from_secs(30)));
+        }
+    }
+}
+
+#[test]
+fn players_that_hear_only_the_backup_report_the_primary_after_a_silence_of_over_15_s() {
+    for player_count in [1, 3] {
+        let mut world = World::new(6, Conditions::PERFECT, Behavior::ECHOING);
+        world.connect_players(UDP_PORT, player_count);
+        world.run_for(Duration::from_secs(1));
+        let route = world.primary.as_ref().unwrap().sessions.get_route().unwrap();
+        block_primary(&mut world, 0..player_count);
+        world.players.iter_mut().for_each(|player| player.is_deaf = true);
+        world.locate_answer = Some(LocateAnswer::Route(route));
+        world.run_for(Duration::from_secs(18));
+        assert!(!watch_reachability(&mut world, Duration::from_secs(2)));
+        world.players.iter_mut().for_each(|player| player.is_deaf = false);
+        assert!(watch_reachability(&mut world, Duration::from_secs(8)));
+        assert_eq!(world.backup.sessions.get_player_count(), player_count);
     }
 }

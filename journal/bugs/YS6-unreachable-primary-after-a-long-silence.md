@@ -1,0 +1,19 @@
+# YS6: a primary that players could not hear stayed once their silence exceeded 15 s
+
+**Found by** an independent test of the fix of [WV5](WV5-backoff-outlasts-the-reports.md), run by a model. Players received nothing from any host for 10 or 16 s, and afterwards nothing from the primary. They waited for good.
+
+**Cause.** A backup cannot tell players that hear only it from players that hear nobody, so it ignored both after 15 s. Soon afterwards the primary also ends their UDP sessions as too slow, which they could not learn, and the backup ignored ended sessions.
+
+**Fix.** From 10 s of silence a client sends locate requests to both members. While only the agent of the backup answers, it reports at most 15 s, so its reports count at any time. The backup of an empty match also counts such reports of a session that has timed out. Its client then gets the close packet from the new primary. A client that hears nobody, or both agents, still stops counting.
+
+**Rejected.** A challenge from the backup would serve released clients too, but only the holder of the lease may use the nonces of an epoch. A longer report window only moves the limit.
+
+**Still open.**
+
+- Clients of 0.2.0 and earlier keep the limit of 15 s.
+- After 15 s no takeover starts if players can hear neither member.
+- A UDP player that has read none of its updates for 15 checks loses its session, as `a_player_that_sends_but_does_not_receive_is_disconnected` requires. It must join again.
+
+**Cost.** Two more locate requests every 2 s from each client in a long silence, and five pings a second while only the backup answers. A former player can cause takeovers of an empty match, as its only player can. No packet format changes.
+
+**Tests.** `players_that_hear_only_the_backup_report_*` and `a_long_silence_counts_only_while_the_backup_alone_answers_locate_requests`. The simulator cannot run such an outage, since its checker allows no disconnection of a player that reads.
