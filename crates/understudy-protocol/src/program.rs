@@ -73,8 +73,9 @@ pub struct ProgramSpec {
 
 /// Returns the memory that unread inputs may have in a match process, in addition to `memory_limit_bytes`.
 /// With the runtime's own memory, it stays below the excess at which the supervisor kills the process.
-pub const fn compute_max_input_memory_bytes(memory_limit_bytes: u64) -> u64 {
-    (320 << 20) + memory_limit_bytes / 8
+/// The cap bounds the part that a snapshot encodes in its pause.
+pub fn compute_max_input_memory_bytes(memory_limit_bytes: u64) -> u64 {
+    (320 << 20) + (memory_limit_bytes / 8).min(1 << 30)
 }
 
 impl ProgramSpec {

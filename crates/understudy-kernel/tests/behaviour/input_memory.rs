@@ -6,9 +6,8 @@ use understudy_protocol::program::compute_max_input_memory_bytes;
 use crate::*;
 
 const MEMORY_LIMIT_BYTES: u64 = 128 << 20;
-const MAX_INPUT_BYTES: usize = compute_max_input_memory_bytes(MEMORY_LIMIT_BYTES) as usize;
 const UPLOAD_BYTES: usize = 240_000;
-/// So many uploads exceed `MAX_INPUT_BYTES`.
+/// So many uploads exceed the bound for `MEMORY_LIMIT_BYTES`.
 const PLAYER_COUNT: u32 = 1_600;
 
 fn create_small_machine() -> Machine {
@@ -41,7 +40,8 @@ impl Machine {
         let store_bytes: usize = self.guest.store.values().map(Vec::len).sum();
         let byte_count = self.restore_kernel() + store_bytes;
         let exempt_bytes = self.kernel.get_peak_input_memory_bytes() as usize;
-        assert!(exempt_bytes <= MAX_INPUT_BYTES, "{exempt_bytes} bytes are exempt from the limit");
+        let max_bytes = compute_max_input_memory_bytes(MEMORY_LIMIT_BYTES) as usize;
+        assert!(exempt_bytes <= max_bytes, "{exempt_bytes} bytes are exempt from the limit");
         assert!(byte_count < exempt_bytes + (4 << 20), "the state has {byte_count} bytes");
     }
 
