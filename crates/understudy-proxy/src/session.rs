@@ -214,7 +214,8 @@ mod tests {
     use super::*;
     use crate::listener::Listener;
     use crate::table::SessionTable;
-    use crate::tokens::tests::{UDP_PORT, create_token};
+    use crate::table::tests::create_half_closed_sessions;
+    use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
 
     /// Gives `connection`, whose key is `key`, one packet with `update_count` updates of one byte.
@@ -245,6 +246,25 @@ mod tests {
         );
         let length = builder.seal_packet(key);
         connection.handle_packet(now, ([127, 0, 0, 1], 9).into(), &mut packet[..length]);
+    }
+
+    #[test]
+    fn a_half_closed_client_is_not_idle_during_a_freeze() {
+        let (token, salt, start) = (create_token(1, 1, 1), [0; 16], HostTime(0));
+        let key = SessionKey::derive_key(&token.secret, &salt);
+        let mut table = create_half_closed_sessions(start, &SharedToken::new(token.clone()), 1);
+        let session = &mut table.sessions[0];
+        let options =
+            understudy_client::ConnectOptions { port: Some(TCP_PORT), ..Default::default() };
+        session.connection = Connection::new(start, token, &options, salt).unwrap();
+        session.connection.finish_input().unwrap();
+        receive_updates(start, &mut session.connection, &key, 0);
+        for now in (0..50).map(|index| start + index * Duration::from_millis(100)) {
+            session.check_eviction(now);
+            assert!(session.eviction_flag.is_none(), "{now:?}");
+            session.forward_data(now, None, Duration::MAX, &mut [0; SEGMENT_BYTES]);
+            while session.connection.poll_transmit(now, &mut [0; MAX_PACKET_BYTES]).is_some() {}
+        }
     }
 
     #[test]

@@ -156,9 +156,7 @@ impl SessionTable {
     ) -> bool {
         let sessions = (self.sessions.iter())
             .filter(|(_, it)| it.listener_index == listener_index && it.permit.is_some());
-        if sessions.clone().filter(|(_, it)| matches!(it.peer, Peer::Detached)).count()
-            >= client_count
-        {
+        if self.count_leaving_sessions(listener_index) >= client_count {
             return true;
         }
         // A detached session has no time, so it comes first.
@@ -179,6 +177,14 @@ impl SessionTable {
         !closing_sessions.is_empty()
     }
 
+    /// Returns the number of TCP sessions of the listener `listener_index` that are leaving.
+    pub(crate) fn count_leaving_sessions(&self, listener_index: usize) -> usize {
+        (self.sessions.iter())
+            .filter(|(_, it)| it.listener_index == listener_index && it.permit.is_some())
+            .filter(|(_, it)| matches!(it.peer, Peer::Detached))
+            .count()
+    }
+
     /// Returns whether one of the sessions `keys` is evicted.
     fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) -> bool {
         let input_times = keys.filter_map(|key| match &self.sessions[key].peer {
@@ -197,7 +203,7 @@ impl SessionTable {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::tcp::{SEGMENT_BYTES, TcpPeer};
     use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
@@ -259,8 +265,12 @@ mod tests {
         }
     }
 
-    /// Returns a table with `session_count` TCP sessions whose clients have closed at time 0.
-    fn create_half_closed_sessions(token: &SharedToken, session_count: usize) -> SessionTable {
+    /// Returns a table with `session_count` TCP sessions whose clients have closed at `now`.
+    pub(crate) fn create_half_closed_sessions(
+        now: HostTime,
+        token: &SharedToken,
+        session_count: usize,
+    ) -> SessionTable {
         let listen_address = ([127, 0, 0, 1], 0).into();
         let forwarding = Forwarding { listen_address, port: TCP_PORT, token: token.clone() };
         let (listener, _) = Listener::bind_socket(forwarding).unwrap();
@@ -274,10 +284,9 @@ mod tests {
             poll.poll(&mut events, None).unwrap();
             let mut peer = TcpPeer::new(stream);
             peer.note_readiness(events.iter().next().unwrap());
-            let key =
-                table.add_session(HostTime(0), (0, &listener), listen_address, Peer::Tcp(peer));
+            let key = table.add_session(now, (0, &listener), listen_address, Peer::Tcp(peer));
             table.sessions[key.unwrap()].forward_data(
-                HostTime(0),
+                now,
                 None,
                 Duration::MAX,
                 &mut [0; SEGMENT_BYTES],
@@ -292,7 +301,8 @@ mod tests {
 
     #[test]
     fn evicts_one_half_closed_session_for_each_waiting_client_at_once() {
-        let mut table = create_half_closed_sessions(&SharedToken::new(create_token(1, 1, 5)), 5);
+        let mut table =
+            create_half_closed_sessions(HostTime(0), &SharedToken::new(create_token(1, 1, 5)), 5);
         for _ in 0..2 {
             assert!(table.make_room_for_tcp_client(HostTime(0) + EVICTION_SILENCE, 0, 3));
             assert_eq!(count_detached_sessions(&table), 3);
@@ -302,7 +312,7 @@ mod tests {
     #[test]
     fn each_waiting_udp_client_evicts_one_half_closed_session() {
         let token = SharedToken::new(create_token(1, 1, 5));
-        let mut old_table = create_half_closed_sessions(&token, 5);
+        let mut old_table = create_half_closed_sessions(HostTime(0), &token, 5);
         let listen_address = ([127, 0, 0, 1], 0).into();
         let (mut listener, _) =
             Listener::bind_socket(Forwarding { listen_address, port: UDP_PORT, token }).unwrap();
@@ -319,7 +329,7 @@ mod tests {
     #[test]
     fn a_client_of_another_listener_evicts_one_idle_half_closed_session() {
         let token = SharedToken::new(create_token(1, 1, 2));
-        let mut table = create_half_closed_sessions(&token, 2);
+        let mut table = create_half_closed_sessions(HostTime(0), &token, 2);
         for (index, expected_count) in (0..).zip([0, 0, 1, 1, 1]) {
             let now = HostTime(0) + index * EVICTION_SILENCE;
             table.sessions.iter_mut().for_each(|(_, session)| session.check_eviction(now));

@@ -82,11 +82,14 @@ impl TcpPeer {
 
     /// Returns the time since which a client that may have exited has been idle, or `now` for any other.
     pub(crate) fn get_departure_time(&self, now: HostTime, connection: &Connection) -> HostTime {
-        match self.write_error {
-            // The client is gone, and the rest of its inputs waits for the window.
-            Some(_) => self.progress.map_or(now, |(_, changed_at)| changed_at),
-            None if connection.accepts_inputs() => now,
-            None => self.get_idle_start(now),
+        match &self.write_error {
+            // The client has aborted its stream. Only `EPIPE` follows a FIN.
+            Some(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+                self.progress.map_or(now, |(_, changed_at)| changed_at)
+            }
+            // The socket may have the rest of a complete stream, which an eviction would cut.
+            _ if connection.accepts_inputs() => now,
+            _ => self.get_idle_start(now),
         }
     }
 
@@ -98,6 +101,7 @@ impl TcpPeer {
         buffer: &mut [u8; SEGMENT_BYTES],
     ) -> io::Result<bool> {
         self.forward_inputs(connection, buffer)?;
+        self.idle_start.take_if(|_| connection.is_primary_silent(now));
         if self.write_error.is_none() {
             let result = self.take_error().and_then(|()| self.forward_updates(connection));
             self.idle_start.get_or_insert(now);
@@ -357,6 +361,29 @@ mod tests {
             peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
         }
         assert_eq!(peer.get_departure_time(NOW + STALL_TIMEOUT / 2, &connection), NOW);
+    }
+
+    /// Returns whether a client that has closed in order, with more inputs than the window, can be evicted.
+    fn can_evict_closed_client_with_full_window() -> bool {
+        let (client, mut peer, mut connection) = connect_peer();
+        while connection.send_input(&[0; SEGMENT_BYTES]).is_ok() {}
+        drop(client);
+        while peer.write_error.is_none() {
+            peer.pending_bytes.push(0);
+            peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        }
+        peer.get_departure_time(NOW + STALL_TIMEOUT / 2, &connection) == NOW
+    }
+
+    #[test]
+    fn an_eviction_never_cuts_the_upload_of_a_closed_client() {
+        assert!(!can_evict_closed_client_with_full_window());
+    }
+
+    #[test]
+    #[should_panic(expected = "the session is kept")]
+    fn a_closed_client_with_a_full_window_makes_room_for_another() {
+        assert!(can_evict_closed_client_with_full_window(), "the session is kept");
     }
 
     /// Returns what a client reads after its session is dropped at the end of the match.

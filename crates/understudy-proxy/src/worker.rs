@@ -23,7 +23,7 @@ use understudy_protocol::time::HostTime;
 use crate::catch_up::PACING_INTERVAL;
 use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session};
-use crate::table::SessionTable;
+use crate::table::{EVICTION_SILENCE, SessionTable};
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
 use crate::timers::Timers;
 
@@ -42,6 +42,10 @@ const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// At the session limit, a TCP client waits this long for a session that is closing. It outlasts an eviction.
 const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+/// The time in which a client of the same listener that has exited becomes idle and is evicted.
+const LOCAL_EVICTION_TIMEOUT: Duration =
+    EVICTION_SILENCE.saturating_add(Duration::from_millis(500));
 
 /// The time in which the worker of another listener notices a close that preceded a connection.
 const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(100);
@@ -360,8 +364,11 @@ impl Worker {
         if !listener.has_session_capacity()
             && now - accepted_at < MAX_ACCEPT_DELAY
             && let client_count = 1 + count_queued_connections(tcp_listener).unwrap_or(0)
-            && (self.table.make_room_for_tcp_client(now, index, client_count)
-                || token.evict_half_closed_sessions(port, client_count)
+            && let has_local_candidate = self.table.make_room_for_tcp_client(now, index, client_count)
+            // A local candidate that is not leaving after `LOCAL_EVICTION_TIMEOUT` is still active.
+            && let needs_other_listener = (!has_local_candidate || now - accepted_at >= LOCAL_EVICTION_TIMEOUT && self.table.count_leaving_sessions(index) == 0)
+            && ((needs_other_listener && token.evict_half_closed_sessions(port, client_count))
+                || has_local_candidate
                 || has_closing_session
                 || (now - accepted_at < CLOSE_DETECTION_DELAY && listener.has_other_tcp_port())
                 || token.request_eviction(port))
@@ -438,7 +445,7 @@ mod tests {
 
     use super::*;
     use crate::session::CLOSING_TIMEOUT;
-    use crate::table::EVICTION_SILENCE;
+    use crate::table::tests::create_half_closed_sessions;
     use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
 
@@ -476,6 +483,26 @@ mod tests {
                 "{delay:?}"
             );
         }
+    }
+
+    #[test]
+    fn an_active_half_closed_client_does_not_prevent_an_eviction_on_another_port() {
+        let (token, listen_address) =
+            (SharedToken::new(create_token(1, 1, 2)), ([127, 0, 0, 1], 0).into());
+        let forwarding = Forwarding { listen_address, port: TCP_PORT, token: token.clone() };
+        let (listener, address) = Listener::bind_socket(forwarding).unwrap();
+        let (mut worker, _waker) = Worker::new(vec![listener], Duration::MAX).unwrap();
+        let (start, now) = (HostTime(0), HostTime(0) + LOCAL_EVICTION_TIMEOUT);
+        worker.table = create_half_closed_sessions(now, &token, 1);
+        let mut other_table = create_half_closed_sessions(start, &token, 1);
+        let _client = std::net::TcpStream::connect(address).unwrap();
+        while worker.listeners[0].waiting_client.is_none() {
+            worker.accept_connection(start, 0).unwrap();
+        }
+        other_table.sessions[0].check_eviction(now);
+        worker.accept_connection(now, 0).unwrap();
+        other_table.sessions[0].check_eviction(now);
+        assert_eq!([&worker.table, &other_table].map(|it| it.count_leaving_sessions(0)), [0, 1]);
     }
 
     #[test]

@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use understudy_protocol::time::HostTime;
+
 use super::{Connection, TimingSample};
 
 /// A host gets plain packets again after this silence, since it may have restarted with a release
@@ -19,6 +21,11 @@ pub(super) struct RelayState {
 }
 
 impl Connection {
+    /// Returns whether the primary has left the pings of a joined session unanswered for 1 s, as in a freeze.
+    pub fn is_primary_silent(&self, now: HostTime) -> bool {
+        self.is_connected() && self.discovery.get_reported_silence(now) >= Duration::from_secs(1)
+    }
+
     /// Asks agents for bundles and input deadlines. The caller must then pass each datagram through
     /// [`understudy_protocol::player::bundle::split_datagram`].
     pub fn enable_relay_mode(&mut self) {

@@ -184,9 +184,12 @@ impl PlayerSessions {
         let unconsumed_bytes = self.replicated.get_unconsumed_bytes();
         let mut written_bytes = 0;
         while written_bytes < MAX_RECORD_INPUT_BYTES {
-            // Leaving players start only in the first part of a record, so that many of them do not delay the others.
-            let is_final = written_bytes < MAX_RECORD_INPUT_BYTES / 4
-                && !self.events.final_input_players.is_empty();
+            // Leaving players get only a part of a record if others wait, so that many of them delay nobody.
+            let final_bytes =
+                MAX_RECORD_INPUT_BYTES / if self.events.input_players.is_empty() { 1 } else { 4 };
+            let is_final =
+                written_bytes < final_bytes && !self.events.final_input_players.is_empty();
+            let max_bytes = if is_final { final_bytes } else { MAX_RECORD_INPUT_BYTES };
             let queue = if is_final {
                 &mut self.events.final_input_players
             } else {
@@ -198,7 +201,7 @@ impl PlayerSessions {
                 true => link.queues.has_final_inputs = false,
                 false => link.queues.has_inputs = false,
             }
-            while written_bytes < MAX_RECORD_INPUT_BYTES
+            while written_bytes < max_bytes
                 && self.input_windows.admits_input(link, unconsumed_bytes)
             {
                 match write_next_input(writer, player, link) {

@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use understudy_protocol::backlog::BacklogLimits;
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::RecordWriter;
+use understudy_protocol::player::CloseReason;
+use understudy_protocol::player::message::StreamData;
+use understudy_protocol::player::stream::{Frame, StreamBuffer};
 
 use super::game::Behavior;
 use super::network::Conditions;
@@ -182,4 +186,43 @@ fn accepted_connections_are_bounded_and_each_gets_its_whole_request_in_turn() {
         world.players.iter().all(|player| player.are_inputs_acknowledged())
     });
     assert_eq!(world.get_primary().sessions.input_windows.reserved_count, 0);
+}
+
+#[test]
+#[should_panic(expected = "the request is incomplete")]
+fn a_request_arrives_whole_beside_connections_that_are_never_read() {
+    let mut world = create_world_with_unread_uploads();
+    world.connect_players(TCP_PORT, 1);
+    let players = vec![PlayerIndex(UPLOAD_COUNT as u32)];
+    world.get_primary().game.players_to_accept = players.clone();
+    world.backup.game.players_to_accept = players;
+    let initial_count = world.backup.game.count_unread_inputs();
+    (0..2).for_each(|_| world.players[UPLOAD_COUNT].send_input(Some(vec![1; 16_000])).unwrap());
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(
+        world.backup.game.count_unread_inputs(),
+        initial_count + 2,
+        "the request is incomplete"
+    );
+}
+
+#[test]
+fn the_inputs_of_a_leaving_player_leave_room_in_a_record_for_others() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(TCP_PORT, 2);
+    let now = world.now;
+    let sessions = &mut world.get_primary().sessions;
+    for (player, input_count) in [(PlayerIndex(0), 80_000), (PlayerIndex(1), 1)] {
+        let mut inputs = StreamBuffer::new(0);
+        (0..input_count).for_each(|_| inputs.push_frame(Frame::Message(&[1])));
+        let link = sessions.links.get_mut(player).unwrap();
+        link.committed.has_program_accepted = true;
+        let (acknowledgement, flags, offset) = Default::default();
+        let bytes = inputs.get_bytes(0..inputs.get_end_offset());
+        link.inputs.receive_data(now, &StreamData { acknowledgement, flags, offset, bytes });
+        link.leave_reason = (input_count > 1).then_some(CloseReason::Left);
+        sessions.advance_link(player);
+    }
+    sessions.write_pending_events(&mut RecordWriter::new(&mut Vec::new(), Default::default()));
+    assert_eq!(sessions.links.get(PlayerIndex(1)).unwrap().logged_input_count, 1);
 }

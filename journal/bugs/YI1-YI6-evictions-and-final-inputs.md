@@ -1,0 +1,27 @@
+# YI1 to YI6: evictions of the proxy, and the windows of inputs
+
+**Found by** an independent test of the fixes of WI2 and YC1 to YC5, run by a model. All but YI2 and YI3 were regressions of them.
+
+| Id | Symptom and cause | Fix | Test |
+|---|---|---|---|
+| YI1 | An eviction cut the upload of a client that had closed in order, since any failed write counted as a reset | `EPIPE` does not count | `an_eviction_never_cuts_the_upload_of_a_closed_client` |
+| YI2 | An active half-closed client kept its listener from evicting on another port | After 2.5 s without a leaving session, the listener asks the others | `an_active_half_closed_client_does_not_prevent_an_eviction_on_another_port` |
+| YI5 | The one-byte inputs of leaving players filled every record for 5 s | They get a quarter of a record if others wait | `the_inputs_of_a_leaving_player_leave_room_in_a_record_for_others` |
+| YI6 | A freeze made an active half-closed client idle | The idle time restarts while the primary is silent | `a_half_closed_client_is_not_idle_during_a_freeze` |
+
+**Cost.** The leaves of many such players take longer.
+
+## YI3 (open): a closed client with a full window keeps its session
+
+If the program never reads an upload of over 256 KiB, reconnections at the session limit are reset until the proxy finds the socket dead. The rest of the upload can
+reach the program only through that session. An eviction was tried, and is YI1. The proxy prefers the refusal, which the client sees, to a cut that it does not.
+
+The test `a_closed_client_with_a_full_window_makes_room_for_another` is marked `should_panic`.
+
+## YI4 (open): connections that are never read keep all reserved windows
+
+Beyond the primary's total, another connection then gets only 4 KiB or one input, so a program that waits for a longer request hangs. More reservations only move the limit.
+A lower `SO_RCVLOWAT` under pressure would give short reads to programs that the reservations now serve. An output that tells the primary for which connection the
+program waits was not tried. The total stays, since without it such a load aborts the match (WI2) or prevents its repair (YC1).
+
+The test `a_request_arrives_whole_beside_connections_that_are_never_read` is marked `should_panic`.
