@@ -10,7 +10,7 @@
 | 174501 | A takeover continued a copy that had just begun in its own rack | Placement is asked first, unless that host has most pages | `takeover_does_not_continue_a_copy_that_has_just_begun_in_its_own_rack` |
 | 186202 | The first spare was in the rack of the primary, and happened to be recent enough for a repair | The repair copies to the spare in another rack | `recent_copy_in_the_rack_of_the_primary_does_not_displace_a_spare_in_another` |
 | 630395 | A repair published the second spare as the first, so a competing backup knew only that one | The two change roles | `backup_that_competes_with_a_repair_knows_both_spares` |
-| 280687 | A backup won a vote, and sealed while its process was stopped. It could then not report that | It seals only while its process is idle | `backup_that_hangs_after_it_has_won_a_vote_does_not_seal` |
+| 280687 | A backup won a vote, and sealed while its process was stopped. It could then not report that | It seals only if its process is idle, or has started a further step | `backup_that_hangs_after_it_has_won_a_vote_does_not_seal`, `backup_that_is_never_idle_takes_over_after_a_vote_on_memory` |
 | 500957, 503447 | With `--spare pages`, a vote waited 15 s for the absent spare of a migration | It waits 1 s | `vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages` |
 
 In these seeds the check `SeparateRacks` was wrong, since the claimant could not use the spare in the other rack.

@@ -371,7 +371,14 @@ impl World {
         if source.contains_node(Node::Players) || destination.contains_node(Node::Players) {
             self.disturbances.player_impairment_time += drained_at - self.now;
         }
-        self.disturbances.impaired_paths.push(ImpairedPaths { source, destination, drained_at });
+        let is_severe =
+            impairment.loss >= 0.3 || impairment.delay + impairment.jitter >= SECOND / 20;
+        self.disturbances.impaired_paths.push(ImpairedPaths {
+            source,
+            destination,
+            drained_at,
+            is_severe,
+        });
         self.note_disturbance(drained_at);
     }
 

@@ -385,7 +385,10 @@ impl Replica {
         let is_outvoting = (self.role.get_peer())
             .and_then(|peer| peer.get_replacement_request(context))
             .is_some_and(|request| request.drift_backoff.is_some());
-        if (is_outvoting && !self.execution.is_idle()) || self.yield_to_primary(context, timeline) {
+        // A saturated process is never idle, but starts further steps.
+        let is_running = self.execution.is_idle()
+            || self.execution.started_at > timeline.noticed_at + KEEPALIVE_INTERVAL;
+        if (is_outvoting && !is_running) || self.yield_to_primary(context, timeline) {
             return;
         }
         let validity = if is_planned { PLANNED_WRITE_PROBE_VALIDITY } else { WRITE_PROBE_VALIDITY };

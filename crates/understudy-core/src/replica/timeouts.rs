@@ -137,8 +137,8 @@ pub(super) const DRIFT_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FIRST_DRIFT_VOTE_TIMEOUT: Duration = LOG_RETENTION;
 
 /// The same if only a member that a failover has replaced could decide. It may be a primary that has
-/// crashed, so P5 bounds this wait.
-pub(super) const FORMER_MEMBER_VOTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// crashed, so this wait and the whole snapshot after it must meet P5.
+pub(super) const FORMER_MEMBER_VOTE_TIMEOUT: Duration = from_milliseconds(1_500);
 
 /// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
 /// At a first drift, a backup that runs and has a spare gets `FIRST_DRIFT_VOTE_TIMEOUT`.

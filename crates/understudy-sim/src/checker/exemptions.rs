@@ -10,6 +10,8 @@ pub(crate) struct ImpairedPaths {
     pub source: Selector,
     pub destination: Selector,
     pub drained_at: Time,
+    /// Whether a running host can look failed, or miss the wait for another rack.
+    pub is_severe: bool,
 }
 
 impl World {

@@ -111,7 +111,7 @@ pub(crate) struct MatchHistory {
     has_announced_exit: bool,
     /// The spares of the primary when both were last ready, with its epoch.
     settled_spares: (Epoch, Vec<ReplicaId>),
-    /// The spares that the backup knew of at that time.
+    /// The spares that the backup knew of, or should have, at that time.
     published_spares: Vec<ReplicaId>,
 }
 
@@ -125,6 +125,8 @@ pub(crate) struct ReplicaHistory {
     omitted_at: Option<Time>,
     /// Whether the replica has sent a claim, and has not read its outcome.
     pub is_claiming: bool,
+    /// When a primary with settled spares first had this one.
+    first_listed_at: Option<Time>,
     /// The latest member whose claim has named this replica. It may then serve no other.
     pub claimant_slot: Option<usize>,
     pub is_abort_requested: bool,

@@ -3,7 +3,7 @@
 use understudy_core::replica::Role;
 use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
 
-use super::{Violation, check};
+use super::{ImpairedPaths, Violation, check};
 use crate::network::{Node, get_address_index};
 use crate::scenario::Fault;
 use crate::time::{SECOND, Time};
@@ -11,6 +11,9 @@ use crate::world::World;
 
 /// The time after a fault for which a member may still exclude the host of a spare.
 const EXCLUSION_LIMIT: Time = 6 * SECOND;
+
+/// The time in which a primary must tell its backup of a new spare.
+const PUBLICATION_LIMIT: Time = SECOND / 2;
 
 impl World {
     /// Notes the spares of the replica in `slot`, if it is a primary whose backup knows that both are ready.
@@ -24,6 +27,14 @@ impl World {
             *epoch = replica.get_epoch();
             spares.clear();
             spares.extend(replica.list_voting_replicas());
+            for spare in &*spares {
+                let spare_history = &mut self.slots[self.slots_by_replica[spare]].history;
+                if self.now
+                    > *spare_history.first_listed_at.get_or_insert(self.now) + PUBLICATION_LIMIT
+                {
+                    history.published_spares.push(*spare);
+                }
+            }
         }
     }
 
@@ -83,13 +94,13 @@ impl World {
             && spare.history.claimant_slot.is_none_or(|slot| slot == claimant_slot)
             && !is_disturbed(spare.host)
             && !is_disturbed(claimant.host)
-            && !self.was_path_impaired([spare.host, claimant.host])
+            && self.list_impairments([spare.host, claimant.host]).next().is_none()
     }
 
-    /// Returns whether a recent fault has touched either direction of the path between `hosts`.
-    fn was_path_impaired(&self, hosts: [usize; 2]) -> bool {
+    /// Lists the recent faults of either direction of the path between `hosts`.
+    fn list_impairments(&self, hosts: [usize; 2]) -> impl Iterator<Item = &ImpairedPaths> {
         let [first, second] = hosts.map(Node::Host);
-        self.disturbances.impaired_paths.iter().any(|paths| {
+        self.disturbances.impaired_paths.iter().filter(move |paths| {
             self.now < paths.drained_at + EXCLUSION_LIMIT
                 && [(first, second), (second, first)].into_iter().any(|(source, destination)| {
                     paths.source.contains_node(source)
@@ -110,10 +121,11 @@ impl World {
         let spare = &self.slots[slot];
         record.cause == ReconfigurationCause::Drift
             && self.arbiter.get_record(spare.match_index).is_some_and(|current| {
-                self.was_path_impaired([
+                self.list_impairments([
                     spare.host,
                     get_address_index(current.primary.host.peer_address),
                 ])
+                .any(|paths| paths.is_severe)
             })
     }
 }

@@ -378,3 +378,13 @@ fn failovers_do_not_prolong_the_vote_on_repeated_drift() {
         assert_freeze(&run_faults(6, &faults), 1_500);
     }
 }
+
+#[test]
+fn backup_that_is_never_idle_takes_over_after_a_vote_on_memory() {
+    let outcomes =
+        run_variants(4, &[plan_fault(2 * START, Primary, Fault::DamageMemory, 0)], |it| {
+            let plan = &mut it.matches[0];
+            (plan.spare_mode, plan.step_duration) = (SpareMode::Replay, plan.tick_interval);
+        });
+    assert_replacement(&outcomes, 0);
+}

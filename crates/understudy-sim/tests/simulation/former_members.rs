@@ -51,7 +51,7 @@ fn vote_on_memory_waits_for_a_former_member() {
 #[test]
 fn vote_on_output_waits_for_a_former_member() {
     for (absent, fault, milliseconds) in
-        [(Backup, Fault::Pause, 2_000), (Primary, Fault::Pause, 2_000), (Backup, ISOLATION, 1_500)]
+        [(Backup, Fault::Pause, 1_500), (Primary, Fault::Pause, 1_500), (Backup, ISOLATION, 1_000)]
     {
         let faults = [
             plan_fault(FAILOVER_TIME, absent, fault, milliseconds),
@@ -64,13 +64,13 @@ fn vote_on_output_waits_for_a_former_member() {
 }
 
 #[test]
-fn vote_on_output_waits_2_s_for_a_member_that_has_crashed() {
+fn vote_on_output_waits_1500_ms_for_a_member_that_has_crashed() {
     for target in [Primary, Backup] {
         let faults = [
             plan_fault(FAILOVER_TIME, target, Fault::Crash, 0),
             plan_fault(FAILOVER_TIME + 200, Backup, Fault::Drift, 0),
         ];
-        assert_freeze(&run_with_one_spare((4, 4), 4, &faults), 2_500);
+        assert_freeze(&run_with_one_spare((4, 4), 4, &faults), 2_000);
     }
 }
 
