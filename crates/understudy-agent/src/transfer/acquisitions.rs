@@ -18,3 +18,10 @@ pub(super) struct Acquisition {
 /// The running acquisitions of a host, by hash and by whether they include the parts of a tree.
 #[derive(Default)]
 pub(crate) struct ContentAcquisitions(pub(super) Mutex<HashMap<(ContentHash, bool), Acquisition>>);
+
+impl ContentAcquisitions {
+    /// Lets no further match join the acquisitions from `source`. They continue for those that wait.
+    pub(super) fn detach_source(&self, source: AgentId) {
+        self.0.lock().retain(|_, acquisition| acquisition.source != source);
+    }
+}

@@ -204,6 +204,7 @@ impl ContentSource {
             Priority::Seeding => URGENT_FILE_TIMEOUT,
             Priority::Staging => FILE_TIMEOUT,
         };
+        let mut has_detached = false;
         while !self.host.content_cache.contains_content(content) {
             let acquisition = if content.is_tree() {
                 self.start_tree(content.clone())
@@ -213,7 +214,12 @@ impl ContentSource {
             let result =
                 wait_with_progress(acquisition.result, &acquisition.progress, timeout).await;
             let describe_content = || format!("cannot get {}", content.path.escape_ascii());
-            // The source of another match may have failed where this one will not.
+            // The source of another match may have stalled or failed where this one will not.
+            if result.is_err() && acquisition.source != self.source.agent && !has_detached {
+                self.host.content_acquisitions.detach_source(acquisition.source);
+                has_detached = true;
+                continue;
+            }
             if acquisition.source == self.source.agent || result.is_err() {
                 let describe_stall = |_| {
                     anyhow!(
