@@ -21,7 +21,8 @@ The test `a_closed_client_with_a_full_window_makes_room_for_another` is marked `
 ## YI4 (open): connections that are never read keep all reserved windows
 
 Beyond the primary's total, another connection then gets only 4 KiB or one input, so a program that waits for a longer request hangs. More reservations only move the limit.
-A lower `SO_RCVLOWAT` under pressure would give short reads to programs that the reservations now serve. An output that tells the primary for which connection the
+Reporting any input as readable near that total, as Linux does under memory pressure, was built and fixed this case. It made WI1 return: with 3,000 requests of 120 KB,
+the server read a part of each, and the rest never reached its `SO_RCVLOWAT`. An output that tells the primary for which connection the
 program waits was not tried. The total stays, since without it such a load aborts the match (WI2) or prevents its repair (YC1).
 
 The test `a_request_arrives_whole_beside_connections_that_are_never_read` is marked `should_panic`.
