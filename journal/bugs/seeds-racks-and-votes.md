@@ -6,6 +6,7 @@
 |---|---|---|---|
 | 747775 | A takeover won after an exit, and its process failed before it had committed the sealed steps. An abort then replaced the exit status | A new primary commits them at once | `abort_keeps_the_exit_status_after_a_takeover_whose_process_has_failed` |
 | 336267 | An offer of pages from another rack kept a takeover from asking the second spare | Only a replaying spare does that | `offer_of_pages_in_another_rack_does_not_hide_the_second_spare` |
+| 138145, on 4bf0d65 | A repair avoided a draining host, and cancelled each copy because that host had most pages. The match froze until the drain ended | Those pages cancel no such copy | `pages_on_a_draining_host_do_not_restart_the_copy_that_avoids_it` |
 | 509279 | A migration was withdrawn, and the primary published another spare. The backup still acted on the request, and named that unverified spare | The request names its spare | `withdrawn_migration_does_not_name_the_spare_that_it_has_not_chosen` |
 | 174501 | A takeover continued a copy that had just begun in its own rack | Placement is asked first, unless that host has most pages | `takeover_does_not_continue_a_copy_that_has_just_begun_in_its_own_rack` |
 | 186202 | The first spare was in the rack of the primary, and happened to be recent enough for a repair | The repair copies to the spare in another rack | `recent_copy_in_the_rack_of_the_primary_does_not_displace_a_spare_in_another` |

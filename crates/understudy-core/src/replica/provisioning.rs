@@ -445,9 +445,17 @@ impl Replica {
         let backlog = self.find_shortest_backlog();
         let has_replica = self.find_shortest_catch_up(context.now).is_some_and(is_short);
         if let Some(transfer) = &self.provisioning.transfer {
+            // `avoid_draining_host` would only start this transfer again.
+            let is_better = |spare: &Spare| {
+                spare.has_most_pages()
+                    && !(matches!(
+                        cause,
+                        ReconfigurationCause::Drift | ReconfigurationCause::Preemption
+                    ) && context.environment.is_draining(spare.host.agent))
+            };
             let is_better_available = !transfer.has_most_pages
                 && self.provisioning.abandoned_count < MAX_ABANDONED_COUNT
-                && self.spares.find_pages(Spare::has_most_pages).is_some();
+                && self.spares.find_pages(is_better).is_some();
             // A snapshot continues beside a replica that has returned, and the faster one is named.
             if !transfer.kind.is_queued() && !is_better_available {
                 return;

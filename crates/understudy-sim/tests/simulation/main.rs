@@ -64,3 +64,11 @@ fn rare_scenarios_of_a_pinned_spare_pass_all_checks() {
 fn diverged_backup_writes_no_output_after_the_abort_of_its_primary() {
     run_with_one_and_two_spares(3_166);
 }
+
+/// A repair for drift avoids a draining host that has most pages, and copies to the host of the backup.
+#[test]
+fn pages_on_a_draining_host_do_not_restart_the_copy_that_avoids_it() {
+    for seed in [30_207, 138_145, 346_688] {
+        assert_eq!(run_scenario(generate_scenario(seed)).err(), None, "seed {seed}");
+    }
+}
