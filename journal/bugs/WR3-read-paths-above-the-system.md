@@ -13,6 +13,7 @@
 **Rejected.** An index of all of `/` has no bound, and would read network mounts and home directories. Validating the system libraries too would refuse all of `/` after each upgrade of libc.
 
 **What remains.** Outside `/etc` and `/usr`, a match that holds no differing file gets the version of the new host, which nothing can compare with that of a dead one. Metadata and listings are not part of the read set.
+`an_unopened_file_outside_the_index_is_compared` is expected to fail.
 
 **Tests.** `a_file_that_only_a_read_path_above_the_system_directories_shows_is_compared`, `paths_outside_the_index_are_stale_while_an_opened_file_differs`,
 `content_without_metadata_must_have_the_size_that_the_program_has_seen`, and `the_read_path_root_gives_no_mix_of_two_versions` on a cluster.

@@ -10,4 +10,4 @@
 
 **Cost.** Content can be downloaded twice. With a hung disk, such a copy is refused after 500 ms, not 250 ms.
 
-**Test.** Only the script of the finder. It has no regression test yet.
+**Test.** `a_stalled_download_does_not_fail_that_from_another_host`. `cases/history/followers_drop_long_packets.py` shows the open part.

@@ -355,6 +355,16 @@ fn paths_outside_the_index_are_stale_while_an_opened_file_differs() {
 }
 
 #[test]
+#[should_panic(expected = "WR3")]
+fn an_unopened_file_outside_the_index_is_compared() {
+    let host = Host::new().leave_system_tree();
+    host.write_file("unopened", "a", PACKAGE_TIME);
+    let files = host.start_root_reader(&[]);
+    host.write_file("unopened", "bb", UPGRADE_TIME);
+    assert!(!host.can_open(&files, "unopened"), "WR3: the match got the other version");
+}
+
+#[test]
 fn a_deployment_during_a_match_refuses_at_most_contents() {
     let host = Host { started_at: WallTime(0), ..Host::new().leave_system_tree() };
     let names = ["opened", "removed", "server"];

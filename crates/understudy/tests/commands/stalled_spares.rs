@@ -1,6 +1,7 @@
 //! A spare that cannot run the log, on a host that is alive, is replaced.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -33,11 +34,8 @@ fn a_spare_whose_process_hangs_is_replaced_before_a_failure() {
     assert_takeover_uses_replacement(&cluster);
 }
 
-#[test]
-fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
-    if !enter_network_namespace() {
-        return;
-    }
+/// Returns a cluster of three hosts, and the path of a file that only two have.
+fn start_cluster_with_file() -> (TestCluster, PathBuf) {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 500ms");
     let path = cluster.get_path("assets/map");
     fs::create_dir(cluster.get_path("assets")).unwrap();
@@ -48,14 +46,15 @@ fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
     expect_success(
         command.args(["--mount", "sh", "-c", script, EXECUTABLE]).current_dir(cluster.get_path("")),
     );
-    // A file that only `/` covers enters the log when it is first opened.
-    cluster.start_match("one", &format!("{MEMBERS} --read / --env OPEN_PATH={}", path.display()));
-    add_fourth_host(&cluster);
+    (cluster, path)
+}
 
+/// Drops the TCP packets to the peer addresses of `hosts`.
+fn block_peer_links(cluster: &TestCluster, hosts: &[&str]) {
     let mut rules =
         "add table ip test; add chain ip test input { type filter hook input priority 0; }"
             .to_owned();
-    for host in ["host-1", "host-2"] {
+    for host in hosts {
         let config =
             AgentConfig::load_file(cluster.get_path(format!("cluster/hosts/{host}/agent.toml")));
         let address = config.unwrap().peer_address;
@@ -66,6 +65,19 @@ fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
         );
     }
     expect_success(Command::new("nft").arg(rules));
+}
+
+#[test]
+fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (cluster, path) = start_cluster_with_file();
+    // A file that only `/` covers enters the log when it is first opened.
+    cluster.start_match("one", &format!("{MEMBERS} --read / --env OPEN_PATH={}", path.display()));
+    add_fourth_host(&cluster);
+
+    block_peer_links(&cluster, &["host-1", "host-2"]);
     cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
 
     // The progress deadline ends the fetch, and not the much longer timeout of its link.
@@ -80,4 +92,31 @@ fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
     let failure = find_failure().unwrap();
     assert!(failure.contains("neither the disk nor host host-1 advanced"), "{failure}");
     assert_takeover_uses_replacement(&cluster);
+}
+
+#[test]
+fn a_stalled_download_does_not_fail_that_from_another_host() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (cluster, path) = start_cluster_with_file();
+    let other_members = "--primary-host host-2 --backup-host host-1 --spare replay";
+    for (name, members) in [("one", MEMBERS), ("two", other_members)] {
+        cluster
+            .start_match(name, &format!("{members} --read / --env OPEN_PATH={}", path.display()));
+        wait_until(|| cluster.get_match(name)["spare"] == "host-3", TIMEOUT);
+    }
+    block_peer_links(&cluster, &["host-1"]);
+    let read_log =
+        || fs::read_to_string(cluster.get_path("cluster/hosts/host-3/agent.log")).unwrap();
+    cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
+    wait_until(|| read_log().contains("nor host host-1 advanced"), TIMEOUT);
+    cluster.run_command(&format!("match signal two {}", Signal::USR2.as_raw()));
+
+    let mut search = Command::new("grep");
+    search.args(["-rIqx", "content"]).arg(cluster.get_path("cluster/hosts/host-3"));
+    wait_until(|| search.status().unwrap().success(), TIMEOUT);
+    let log = read_log();
+    // A fetch that joins the stalled download fails at each retry. A busy machine can fail one.
+    assert!(log.matches("nor host host-2 advanced").count() <= 1, "{log}");
 }
