@@ -4,7 +4,7 @@ use understudy_sim::scenario::Target::{Backup, Primary};
 use understudy_sim::scenario::{Fault, Stage};
 use understudy_sim::time::MILLISECOND;
 
-use crate::plans::{START, aim_fault, plan_fault};
+use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_reconfigurations, run_faults, run_variants};
 
 #[test]
@@ -40,4 +40,16 @@ fn epoch_that_ends_before_output_resumes_is_reported() {
     ];
     let outcomes = run_variants(5, &faults, |_| {});
     assert_each(&outcomes, |it| (it.records.len(), it.report_count) == (3, 3));
+}
+
+#[test]
+#[should_panic(expected = "YL3")]
+fn epoch_whose_primary_is_replaced_before_output_resumes_is_reported() {
+    let faults = [
+        plan_fault(START, Backup, Fault::KillProcess, 0),
+        aim_fault(Stage::ClaimSent, Primary, ISOLATION, 3_000),
+    ];
+    for outcome in run_faults(5, &faults) {
+        assert_eq!(outcome.report_count, outcome.records.len(), "YL3");
+    }
 }

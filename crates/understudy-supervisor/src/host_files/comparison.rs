@@ -167,15 +167,18 @@ impl<'a> Comparison<'a> {
             Ok(false) => false,
             Err(error) => get_path_errno(error)? == libc::ENOENT,
         };
-        // The time of a removal is at most that of the nearest directory.
-        let metadata = path.ancestors().find_map(|path| path.symlink_metadata().ok());
-        let is_changed_since_start = metadata.is_some_and(|metadata| {
+        let ancestors = path.ancestors().filter_map(|path| path.symlink_metadata().ok());
+        let mut change_flags = ancestors.map(|metadata| {
             let change_time =
                 Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
             WallTime(0) + change_time >= self.baseline.started_at
         });
+        // The time of a removal is at most that of the nearest directory.
+        let is_changed_since_start = change_flags.next() == Some(true);
         let is_declared = self.baseline.declared_paths.iter().any(|declared| declared == path);
         Ok(match (is_changed_since_start, is_declared) {
+            // A deployment that renames a directory or a link leaves the change times of its files.
+            (false, false) if change_flags.any(|is_changed| is_changed) => Some(Conflict::Contents),
             (false, false) => Some(Conflict::Everything),
             (true, true) => None,
             _ => (!is_missing).then_some(Conflict::Contents),

@@ -1,6 +1,6 @@
 //! The answers of a later primary, whose system files are those of the first after a change.
 
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
@@ -379,6 +379,47 @@ fn a_deployment_during_a_match_refuses_at_most_contents() {
     assert_eq!(host.is_stale(&second_files, "absent"), None);
     assert_eq!(host.list_entries(&second_files).unwrap().len(), 3);
     assert!(!host.can_open(&second_files, "unopened"));
+}
+
+/// Makes later matches start just after the latest change of `name`, and waits until change times are later.
+fn start_after_change(host: &mut Host, name: &str) {
+    let metadata = host.get_path(name).metadata().unwrap();
+    let change_time = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+    host.started_at = WallTime(0) + change_time + Duration::from_micros(1);
+    host.wait_until_settled(name);
+}
+
+#[test]
+fn a_deployment_that_renames_a_directory_refuses_only_contents() {
+    let mut host = Host::new().leave_system_tree();
+    for (directory, content) in [("current", "a"), ("next", "b")] {
+        fs::create_dir(host.get_path(directory)).unwrap();
+        host.write_file(&format!("{directory}/opened"), content, PACKAGE_TIME);
+    }
+    host.write_file("unopened", "a", PACKAGE_TIME);
+    start_after_change(&mut host, "unopened");
+    let files = host.start_root_reader(&["current/opened"]);
+    fs::rename(host.get_path("current"), host.get_path("previous")).unwrap();
+    fs::rename(host.get_path("next"), host.get_path("current")).unwrap();
+    assert_eq!(host.is_stale(&files, "absent"), None);
+    assert!(!host.can_open(&files, "unopened"));
+}
+
+#[test]
+#[should_panic(expected = "YL2")]
+fn an_unrelated_change_does_not_hide_that_hosts_differed_before_the_start() {
+    let mut host = Host::new().leave_system_tree();
+    ["opened", "unopened"].iter().for_each(|name| host.write_file(name, "a", PACKAGE_TIME));
+    let read_paths = ["/".into()];
+    let first_files = host.create_primary(&read_paths, &[]);
+    let opened = first_files.import_content(&host.encode_path("opened"), &Progress::default());
+    fs::remove_file(host.get_path("opened")).unwrap();
+    start_after_change(&mut host, "");
+    let contents = [opened.unwrap().0, host.capture_index(&read_paths)];
+    assert!(!host.can_open(&host.create_primary(&read_paths, &contents), "unopened"));
+    let files = host.create_primary(&read_paths, &contents);
+    host.write_file("unrelated", "a", PACKAGE_TIME);
+    assert!(!host.can_open(&files, "unopened"), "YL2: the match got the other version");
 }
 
 #[test]

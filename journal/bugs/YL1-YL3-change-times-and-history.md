@@ -1,0 +1,18 @@
+# YL1 to YL3: change times that mislead, and a gap in the history
+
+**Found by** an independent test of the fixes of [YA2](YA2-deployment-blocks-new-files.md) and of [the history](epoch-without-a-report.md), run by a model.
+
+**YL1.** After a deployment that renamed a directory, and a drain, a match with `--read /` could create no file.
+
+**Cause.** A rename leaves the change times of the files, so the difference seemed older than the match.
+
+**Fix.** If a directory or link above the file has changed since the start, only contents are refused.
+
+**Test.** `a_deployment_that_renames_a_directory_refuses_only_contents`.
+
+**Cost.** After such a change, names and metadata are those of the new host even if the hosts differed before.
+
+| Open | Effect | Why | Test, expected to fail |
+|---|---|---|---|
+| YL2 | A `chmod`, or a new file beside a missing one, makes an old difference look like a deployment. The match then reads two versions | A change time does not say what has changed. Ignoring it was tried, and caused YA2 | `an_unrelated_change_does_not_hide_that_hosts_differed_before_the_start` |
+| YL3 | The history omits an epoch whose primary is replaced before output resumes | Only that primary has the report. No fix was attempted | `epoch_whose_primary_is_replaced_before_output_resumes_is_reported` |
