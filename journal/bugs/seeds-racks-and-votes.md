@@ -28,5 +28,6 @@ In these seeds the check `SeparateRacks` was wrong, since the claimant could not
 `outvoted_primary_does_not_wait_for_a_backup_that_spins` is expected to fail.
 In seed 746043, a spare drifts twice, and its host is excluded just before a repair. The members then share a rack until a migration separates them.
 `repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice` is expected to fail.
+Seeds 235988, 785075 and 849342 exceed the 3 s for causes that are not known; `seeds_with_a_drift_and_further_faults_resume_within_3_s` is expected to fail.
 
 **Cost.** `ReplaceMe` has a new field. The repairs of seeds 174501 and 186202 wait for a copy to another rack.

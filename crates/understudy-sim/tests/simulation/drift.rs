@@ -1,12 +1,12 @@
 //! Which member survives when the two differ.
 
 use understudy_protocol::records::ReconfigurationCause;
-use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{
     Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, SpareMode, Stage,
 };
 use understudy_sim::time::SECOND;
+use understudy_sim::{Outcome, generate_scenario, run_scenario};
 
 use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{
@@ -387,4 +387,15 @@ fn backup_that_is_never_idle_takes_over_after_a_vote_on_memory() {
             (plan.spare_mode, plan.step_duration) = (SpareMode::Replay, plan.tick_interval);
         });
     assert_replacement(&outcomes, 0);
+}
+
+/// The causes are not known. A change of the generator changes what these seeds mean.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
+    for seed in [235_988, 785_075, 849_342] {
+        if let Err(violation) = run_scenario(generate_scenario(seed)) {
+            panic!("seed {seed}: {violation}");
+        }
+    }
 }
