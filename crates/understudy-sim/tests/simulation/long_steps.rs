@@ -108,3 +108,16 @@ fn spare_that_was_stopped_confirms_the_backup_of_a_spinning_primary() {
     let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
     assert_freeze(&outcomes, 1_200);
 }
+
+/// A real process that loops is preempted after 1 s, and its state then replaces that of the backup.
+#[test]
+#[should_panic(expected = "YL6")]
+fn primary_that_spins_is_replaced_within_1_s_after_the_crash_of_its_spare() {
+    let faults = [
+        plan_fault(START, Spare, Fault::Crash, 0),
+        plan_fault(START + 3_000, Primary, Fault::SpinProcess, 5_000),
+    ];
+    for outcome in run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay) {
+        assert!(outcome.longest_gap < 1_000 * MILLISECOND, "YL6: {outcome:?}");
+    }
+}
