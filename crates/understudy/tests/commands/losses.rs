@@ -179,5 +179,8 @@ fn a_drain_does_not_wait_for_the_lifetime_of_an_abandoned_spare() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
     cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
     kill_members(&cluster);
-    cluster.expect_failure("host drain host-3 --timeout 45s", "has no replica left");
+    cluster.expect_failure(
+        "host drain host-3 --timeout 45s",
+        "has no replica left, but the results of 1 matches could not be copied",
+    );
 }
