@@ -15,4 +15,5 @@
 | Open | Effect | Why | Test, expected to fail |
 |---|---|---|---|
 | YL2 | A `chmod`, or a new file beside a missing one, makes an old difference look like a deployment. The match then reads two versions | A change time does not say what has changed. Ignoring it was tried, and caused YA2 | `an_unrelated_change_does_not_hide_that_hosts_differed_before_the_start` |
-| YL3 | The history omits an epoch whose primary is replaced before output resumes | Only that primary has the report. No fix was attempted | `epoch_whose_primary_is_replaced_before_output_resumes_is_reported` |
+
+[YL3](YL3-epoch-of-a-replaced-primary.md) has its own entry.

@@ -42,12 +42,13 @@ pub(crate) fn split_history(
 }
 
 /// Adds `reports` to `history`, which then is ordered, bounded and free of duplicates.
+/// Of two reports on one epoch, the one with measurements stays.
 pub(crate) fn merge_history(
     history: &mut Vec<ReconfigurationReport>,
     reports: impl IntoIterator<Item = ReconfigurationReport>,
 ) {
     history.extend(reports);
-    history.sort_by_key(|report| report.epoch);
+    history.sort_by_key(|report| (report.epoch, !report.has_measurements()));
     history.dedup_by_key(|report| report.epoch);
     history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
 }
@@ -73,5 +74,37 @@ pub(crate) async fn archive_history(
         }
         let expected = stored.map_or(Revision(0), |stored| stored.revision);
         stored = arbiter.compare_and_swap(name, expected, &merged).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_report(resumed_microseconds: u64) -> ReconfigurationReport {
+        let fields = serde_json::json!([
+            2,
+            "backup_lost",
+            "a",
+            "b",
+            1,
+            0,
+            0,
+            0,
+            resumed_microseconds,
+            0,
+            0,
+            null
+        ]);
+        serde_json::from_value(fields).unwrap()
+    }
+
+    #[test]
+    fn a_report_with_measurements_replaces_one_without_in_either_order() {
+        for [first, second] in [[0, 70], [70, 0]] {
+            let mut history = vec![create_report(first)];
+            merge_history(&mut history, [create_report(second)]);
+            assert_eq!(history, [create_report(70)]);
+        }
     }
 }

@@ -186,6 +186,9 @@ impl World {
                 let freeze = report.freeze_microseconds * MICROSECOND;
                 self.longest_reported_freeze = self.longest_reported_freeze.max(freeze);
                 self.report_count += 1;
+                let history = self.slots[slot].get_replica().get_status().history;
+                self.history_entries
+                    .extend(history.iter().chain([&report]).map(|it| (match_index, it.epoch.0)));
                 self.reach_stage(slot, Stage::Resumed);
                 self.delay_status(host, slot);
             }

@@ -93,6 +93,8 @@ pub struct Outcome {
     pub longest_reported_freeze: Time,
     /// The number of those reports.
     pub report_count: usize,
+    /// The number of distinct epochs in the published histories of all matches.
+    pub history_entry_count: usize,
     /// The longest time for which a replica has outlived its membership.
     pub longest_retirement_delay: Time,
     /// The largest time by which the monotonic clock of the first match was behind the true time.
@@ -155,6 +157,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             .unwrap_or(0),
         longest_reported_freeze: world.longest_reported_freeze,
         report_count: world.report_count,
+        history_entry_count: world.history_entries.len(),
         longest_retirement_delay: (world.slots.iter())
             .filter_map(|slot| slot.history.get_retirement_delay())
             .max()

@@ -1,6 +1,6 @@
 //! The state of a simulation, and its event loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
@@ -131,6 +131,8 @@ pub(crate) struct World {
     pub stored_records: Vec<StoredRecord>,
     pub longest_reported_freeze: Time,
     pub report_count: usize,
+    /// The match index and the epoch of each entry that a primary has published in a history.
+    pub history_entries: BTreeSet<(usize, u64)>,
     /// Each time that a detector has judged an agent as failed.
     pub failure_verdicts: Vec<(Time, AgentId)>,
     /// A hash of the times of all events.
@@ -172,6 +174,7 @@ impl World {
             stored_records: Vec::new(),
             longest_reported_freeze: 0,
             report_count: 0,
+            history_entries: BTreeSet::new(),
             failure_verdicts: Vec::new(),
             trace_digest: 0,
             effects: Vec::new(),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use understudy_protocol::heartbeat::PlayerReport;
 use understudy_protocol::ids::{Epoch, Revision};
-use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::records::{MatchRecord, ReconfigurationCause, ReconfigurationReport};
+use understudy_protocol::time::{HostTime, WallTime};
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -190,6 +190,19 @@ impl Replica {
         }
     }
 
+    /// Derives the report on the current epoch from its record, if its primary has sent none.
+    fn supply_missing_report<E: Environment>(&mut self, context: &AdvanceContext<'_, E>) {
+        if matches!(self.role, RoleState::Backup(_))
+            && let Some(record) = self.arbiter.get_current_record()
+            && self.inherited_report.as_ref().is_none_or(|report| report.epoch < record.epoch)
+        {
+            let epoch_age = (context.now - self.epoch_started_at).as_nanos() as u64;
+            let started_at = context.environment.get_wall_time().0.saturating_sub(epoch_age);
+            self.inherited_report =
+                Some(ReconfigurationReport::from_record(record, WallTime(started_at)));
+        }
+    }
+
     fn observe_record<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -209,6 +222,9 @@ impl Replica {
         let migration_epoch = (self.arbiter.get_current_record())
             .filter(|previous| previous.cause == ReconfigurationCause::Migration)
             .map(|previous| previous.epoch);
+        if is_own_claim {
+            self.supply_missing_report(context);
+        }
         self.arbiter.current = Some((record, revision));
         self.arbiter.confirmed_at = Some(context.now);
         match &mut self.role {

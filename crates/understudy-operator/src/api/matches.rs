@@ -81,7 +81,8 @@ pub struct MatchInfo {
 }
 
 /// One change of the members of a match. Each duration but the freeze is counted from the last
-/// message of the lost member, or from the request if no member was lost.
+/// message of the lost member, or from the request if no member was lost. If the new primary was
+/// replaced before it could report the change, the durations and `seeded_bytes` are 0.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Failover {
     /// The epoch that began.
@@ -89,7 +90,7 @@ pub struct Failover {
     /// `start`, `primary_lost`, `backup_lost`, `drift`, `preemption` or `migration`.
     #[schema(value_type = String)]
     pub cause: ReconfigurationCause,
-    /// The host of the member that failed or left, or null for a start.
+    /// The host of the member that failed or left, or null for a start or if it is unknown.
     pub replaced_host: Option<String>,
     /// The host of the new primary.
     pub primary: String,

@@ -366,6 +366,32 @@ pub struct ReconfigurationReport {
     pub replaced_host: Option<String>,
 }
 
+impl ReconfigurationReport {
+    /// Creates a report without measurements, for an epoch whose primary has left none.
+    pub fn from_record(record: &MatchRecord, completed_at: WallTime) -> Self {
+        Self {
+            epoch: record.epoch,
+            cause: record.cause,
+            primary_host: record.primary.host.name.clone(),
+            backup_host: record.backup.host.name.clone(),
+            completed_at,
+            detected_microseconds: 0,
+            seeded_microseconds: 0,
+            claimed_microseconds: 0,
+            resumed_microseconds: 0,
+            freeze_microseconds: 0,
+            seeded_bytes: 0,
+            drift_step: None,
+            replaced_host: None,
+        }
+    }
+
+    /// Returns whether the primary of the epoch made this report.
+    pub fn has_measurements(&self) -> bool {
+        self.resumed_microseconds > 0
+    }
+}
+
 /// Advisory facts about a match, which its primary overwrites. No takeover depends on them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MatchStatus {

@@ -43,13 +43,13 @@ fn epoch_that_ends_before_output_resumes_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "YL3")]
 fn epoch_whose_primary_is_replaced_before_output_resumes_is_reported() {
-    let faults = [
-        plan_fault(START, Backup, Fault::KillProcess, 0),
-        aim_fault(Stage::ClaimSent, Primary, ISOLATION, 3_000),
-    ];
-    for outcome in run_faults(5, &faults) {
-        assert_eq!(outcome.report_count, outcome.records.len(), "YL3");
+    for stage in [Stage::ClaimSent, Stage::ClaimStored] {
+        let faults = [
+            plan_fault(START, Backup, Fault::KillProcess, 0),
+            aim_fault(stage, Primary, ISOLATION, 3_000),
+        ];
+        let outcomes = run_faults(5, &faults);
+        assert_each(&outcomes, |it| it.history_entry_count == it.records.len());
     }
 }
