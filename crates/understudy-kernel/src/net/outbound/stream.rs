@@ -140,7 +140,10 @@ impl Context<'_> {
         }
         if self.kernel.is_reset_by_input(id) {
             self.kernel.record_undelivered_bytes(id);
-            self.close_stream(request, true);
+            // The backend gets the end that a `close` would give it, so its reply does not cut the upload.
+            let socket = self.kernel.get_socket(id);
+            let is_abortive = !socket.inbox.is_empty() || socket.options.has_abortive_close();
+            self.close_stream(request, is_abortive);
             return self.kernel.reset_connection(id);
         }
         let final_bytes =

@@ -206,3 +206,15 @@ fn bytes_that_follow_a_shutdown_of_both_directions_reset_the_connection() {
     }
     assert_eq!(fixture.machine.write_bytes(client, b"next"), negate_errno(EPIPE));
 }
+
+#[test]
+fn a_reply_after_a_shutdown_of_both_directions_does_not_abort_the_upload() {
+    let mut fixture = Fixture::new();
+    let socket = fixture.establish_connection(FIRST);
+    assert_eq!(fixture.machine.write_bytes(socket, b"upload"), 6);
+    assert_eq!(run_syscall!(fixture.machine, SYS_shutdown, socket, SHUT_RDWR), 0);
+    fixture.take_frames();
+    fixture.send_frame(GatewayFrame::Data(FIRST, b"reply"));
+    fixture.assert_frames(&[MatchFrame::Close(FIRST)]);
+    assert_eq!(fixture.machine.read_bytes(socket, 16), Err(negate_errno(ECONNRESET)));
+}
