@@ -63,6 +63,9 @@ pub struct Connection {
     is_connected: bool,
     has_reported_connection: bool,
     closing: Option<Closing>,
+    /// Until this time, the leave of a TCP session waits for a new primary to receive all inputs. It
+    /// restarts whenever that primary receives more.
+    retransmission_deadline: Option<HostTime>,
     disconnect_reason: Option<DisconnectReason>,
     has_reported_disconnection: bool,
 
@@ -118,6 +121,7 @@ impl Connection {
             is_connected: false,
             has_reported_connection: false,
             closing: None,
+            retransmission_deadline: None,
             disconnect_reason: None,
             has_reported_disconnection: false,
             epoch: Epoch(0),
@@ -187,7 +191,8 @@ impl Connection {
     }
 
     /// Leaves the match once all inputs are acknowledged, or after 5 s. [`Event::Disconnected`]
-    /// follows. In relay mode, the 5 s restart while inputs are still arriving at the primary.
+    /// follows. In relay mode, the 5 s restart while inputs are still arriving at the primary. After a
+    /// takeover, a TCP session first resends the inputs that the new primary lacks.
     pub fn close(&mut self, now: HostTime) {
         self.closing.get_or_insert(Closing::Lingering {
             deadline: now + LINGER_TIMEOUT,

@@ -77,6 +77,9 @@ impl Connection {
             self.announcement_version = 0;
             // The new primary may lack inputs that the previous one had received.
             self.inputs.restart_at_consumed_offset();
+            self.retransmission_deadline = (self.closing.is_some()
+                && self.has_unacknowledged_stream())
+            .then_some(self.now + LINGER_TIMEOUT);
             self.discovery.record_acknowledgement(self.now, self.last_packet_number);
             if self.discovery.get_route_epoch() < header.epoch {
                 self.discovery.primary = Some(source);
@@ -112,10 +115,14 @@ impl Connection {
         let previous_input_offset = self.inputs.get_received_offset();
         let round_trip_time =
             self.inputs.handle_acknowledgement(self.now, &data.acknowledgement, stream_length);
-        if let Some(Closing::Lingering { deadline, is_extensible: true }) = &mut self.closing
-            && self.inputs.get_received_offset() > previous_input_offset
-        {
-            *deadline = self.now + LINGER_TIMEOUT;
+        if self.inputs.get_received_offset() > previous_input_offset {
+            let next_deadline = self.now + LINGER_TIMEOUT;
+            if let Some(Closing::Lingering { deadline, is_extensible: true }) = &mut self.closing {
+                *deadline = next_deadline;
+            }
+            let is_incomplete = self.inputs.get_received_offset() < stream_length;
+            self.retransmission_deadline =
+                self.retransmission_deadline.and(is_incomplete.then_some(next_deadline));
         }
         if let Some(relay) = &mut self.relay {
             let input_deadline = data.flags.input_deadline;

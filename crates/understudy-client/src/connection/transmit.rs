@@ -7,6 +7,7 @@ use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::locate::encode_locate_request;
 use understudy_protocol::player::message::{ClientStatus, DataFlags, JoinRequest};
 use understudy_protocol::player::packet::{PacketBuffer, PacketBuilder, PacketHeader, PacketType};
+use understudy_protocol::program::Transport;
 use understudy_protocol::sink::BASE_PACKET_BYTES;
 use understudy_protocol::time::HostTime;
 
@@ -67,17 +68,28 @@ impl Connection {
             (!self.is_connected).then_some(self.join_deadline),
             self.updates.get_acknowledgement_deadline(),
             self.inputs.get_retransmission_deadline(),
-            self.closing.map(|closing| match closing {
+            self.retransmission_deadline.or(self.closing.map(|closing| match closing {
                 Closing::Lingering { deadline, .. } => deadline,
                 Closing::Leaving { next_attempt_at, .. } => next_attempt_at,
-            }),
+            })),
         ];
         let discovery_deadline = self.discovery.get_next_deadline(self.is_connected);
         Some(deadlines.into_iter().flatten().fold(discovery_deadline, HostTime::min))
     }
 
+    /// Returns whether this is a joined TCP session with unacknowledged inputs.
+    pub(super) fn has_unacknowledged_stream(&self) -> bool {
+        self.is_connected
+            && self.port.transport == Transport::Tcp
+            && self.acknowledged_input_count < self.input_count
+    }
+
     /// Returns whether a leave must be sent now.
     fn advance_closing(&mut self) -> bool {
+        self.retransmission_deadline.take_if(|deadline| *deadline <= self.now);
+        if self.retransmission_deadline.is_some() {
+            return false;
+        }
         let is_acknowledged = self.acknowledged_input_count == self.input_count;
         let attempt_count = match self.closing {
             Some(Closing::Lingering { deadline, .. })
@@ -97,7 +109,9 @@ impl Connection {
         } else {
             MAX_UNJOINED_LEAVE_ATTEMPT_COUNT
         };
-        if attempt_count == max_attempt_count || self.discovery.primary.is_none() {
+        // The client of a relay cannot learn that its upload is lost, so a relay outlasts any freeze.
+        let awaits_close = self.relay.is_some() && self.has_unacknowledged_stream();
+        if attempt_count >= max_attempt_count && !awaits_close || self.discovery.primary.is_none() {
             self.end_session(DisconnectReason::Closed(CloseReason::Left));
         }
         let next_attempt_at = self.now + LEAVE_RETRY_INTERVAL;

@@ -91,6 +91,8 @@ struct PrimaryState {
     epoch: Epoch,
     /// The last step that had run when this replica left standby.
     activation_step: Step,
+    /// The epoch in which it did so.
+    activation_epoch: Epoch,
     /// Changes that await their commit, in step order. The replica bounds them by pausing a match
     /// whose held output is too large.
     held_changes: VecDeque<(Step, PlayerIndex, Change)>,
@@ -253,6 +255,7 @@ impl PlayerSessions {
             self.primary = Some(PrimaryState {
                 epoch,
                 activation_step: self.applied_step,
+                activation_epoch: epoch,
                 held_changes,
                 next_player: self.replicated.get_next_player(),
                 has_ended: false,

@@ -10,6 +10,7 @@ use understudy_protocol::player::message::{
 use understudy_protocol::player::packet::{PacketHeader, PacketType, SessionIdentity};
 use understudy_protocol::player::stream::StreamSender;
 use understudy_protocol::prefetch::prefetch_value;
+use understudy_protocol::program::Transport;
 use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::{HostTime, WallTime};
 
@@ -229,7 +230,14 @@ impl PlayerSessions {
             None => link.inputs.schedule_acknowledgement(now),
             Some((status, data)) => {
                 link.inputs.receive_data(now, &data);
-                if data.flags.is_leaving {
+                // A client resends the inputs that an earlier primary held only once it has heard this one.
+                let may_resend_inputs = header.epoch < primary.activation_epoch
+                    && link.transport == Transport::Tcp
+                    && !link.is_input_ended
+                    && !link.identity.is_gateway();
+                if data.flags.is_leaving && may_resend_inputs {
+                    link.inputs.schedule_acknowledgement(now);
+                } else if data.flags.is_leaving {
                     link.request_leave(CloseReason::Left);
                 }
                 if is_newest {

@@ -177,6 +177,32 @@ fn inputs_that_wait_in_the_primary_are_logged_before_the_leave() {
 }
 
 #[test]
+fn a_successor_gets_the_inputs_that_waited_in_the_primary_before_the_leave() {
+    // The leaves start after 5 s.
+    for (is_relayed, crash_delay_ms, freeze_ms) in
+        [(false, 5_050, 300), (false, 4_000, 2_000), (true, 5_050, 20_000)]
+    {
+        let mut world = create_world_with_unread_uploads();
+        for (index, player) in (0..).zip(&mut world.players) {
+            if is_relayed {
+                player.connection.enable_relay_mode();
+            }
+            player.close(world.now + Duration::from_millis(index % 200));
+        }
+        world.run_for(Duration::from_millis(crash_delay_ms));
+        world.crash_primary();
+        world.run_for(Duration::from_millis(freeze_ms));
+        world.take_over();
+        world.run_until(Duration::from_secs(3), |it| it.backup.sessions.get_player_count() == 0);
+        assert_eq!(
+            world.backup.game.departed_input_count,
+            UPLOAD_COUNT * UPLOAD_INPUT_COUNT,
+            "freeze_ms = {freeze_ms}"
+        );
+    }
+}
+
+#[test]
 fn accepted_connections_are_bounded_and_each_gets_its_whole_request_in_turn() {
     let mut world = create_world_with_unread_uploads();
     let behavior = Behavior { min_input_count: UPLOAD_INPUT_COUNT, ..Behavior::TICKING };
