@@ -4,13 +4,20 @@
 
 **Cause.** An entry was hashed only at its insertion. In epoch 0 the primary runs alone, so no replica compares what it loads.
 
-**Fix.** A primary hashes an entry again whenever a match first names it: files, packs, and the indexes of trees and of the system. An entry that differs or cannot be read counts as absent and is copied again. No process can open it meanwhile.
-The host of a first backup or of a new replaying spare does the same before the copy. A repair, a spare that holds pages and a file that is opened later do not wait: a background task verifies the entries that were not verified in the last 60 s.
+**Fix.** An entry that differs from its hash or cannot be read counts as absent and is copied again. The new bytes also go into the old file, for the processes that have it open.
 
-**Rejected.** Comparing the size and time of an entry misses damage below the file system. Hashing at each open by a process would stall a step for as long as a large file takes.
+| Use | The entry is hashed first |
+|---|---|
+| An open by a process, a repair, a spare that holds pages | If its size, times or link count have changed. That takes one `statx`, without I/O |
+| A start, a first backup, a new replaying spare, a file that a match opens later | Also if its last hash is 60 s old, for damage below the file system. A repair waits 150 ms for this, and it goes on in the background |
+| The agent reads the index of a tree or of the system | Always |
 
-**Still possible.** Damage after the verification reaches the running processes of that host, like damage to their memory. A process keeps a damaged file that it has open.
+**Rejected.** The first fix hashed at every start and for every new replica, and only in the background for a repair or a later file. 40 starts that share 128 MiB took 27 s instead of 10 s,
+and a follower could open the entry before the check.
 
-**Cost.** Each start reads and hashes all declared bytes, where it read only their metadata. So does each new replaying spare. Concurrent ones share that read.
+**Still possible.** Damage that changes no metadata reaches the processes that run on that host, and those that start within 60 s of the last hash, like damage to their memory.
 
-**Tests.** `a_new_match_replaces_damaged_cache_entries` and `a_new_backup_replaces_a_damaged_cache_entry`.
+**Cost.** A host reads each entry that new replicas use once a minute. A repair can take 150 ms longer. A process whose entry is damaged gets no content unless the host has the original.
+
+**Tests.** `a_new_match_replaces_damaged_cache_entries`, `a_new_backup_replaces_a_damaged_cache_entry`, `a_process_never_opens_an_entry_that_has_changed_since_its_verification`,
+`damage_that_keeps_the_status_is_found_after_the_maximum_age_and_by_a_whole_read` and `matches_that_share_a_file_do_not_each_read_its_cache_entry`.

@@ -5,7 +5,6 @@ use std::io::{self, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use understudy_protocol::files::index::{EntryBody, IndexEntry, encode_index};
 use understudy_protocol::files::pack::MEMBER_ALIGNMENT_BYTES;
@@ -17,7 +16,7 @@ use crate::host_files::{
     convert_metadata, get_path_errno, mark_unreadable_directory, open_handle, read_directory,
 };
 use crate::visibility::Visibility;
-use crate::{ContentCache, Progress};
+use crate::{ContentCache, MAX_VERIFICATION_AGE, Progress};
 
 /// The bound on the entries of one tree. A larger tree is refused.
 pub(crate) const MAX_TREE_ENTRY_COUNT: usize = 1_000_000;
@@ -163,7 +162,6 @@ pub(crate) fn capture_tree(
     cache: &Arc<ContentCache>,
     progress: &Progress,
 ) -> io::Result<(ContentReference, Vec<u8>)> {
-    let requested_at = Instant::now();
     let mut scan = TreeScan::scan_tree(root, metadata, visibility, progress)?;
     let groups = std::mem::take(&mut scan.groups);
     let new_groups =
@@ -197,7 +195,7 @@ pub(crate) fn capture_tree(
         size: index.len() as u64,
         path: root.join("").into_os_string().into_vec(),
     };
-    if !cache.verify_content(&tree, requested_at, progress)? {
+    if !cache.verify_content(&tree, MAX_VERIFICATION_AGE, progress)? {
         progress.record_advance();
         let mut writer = cache.begin_insert(&tree)?;
         writer.write_all(&index)?;

@@ -283,3 +283,26 @@ fn a_new_match_replaces_damaged_cache_entries() {
         }
     }
 }
+
+/// Returns the number of bytes that this thread has read.
+fn count_read_bytes() -> usize {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn matches_that_share_a_file_do_not_each_read_its_cache_entry() {
+    const FILE_BYTES: usize = 5 << 20;
+    let host = Host::new(&["server", "maps/a"]);
+    fs::write(host.get_path("maps/large"), vec![1; FILE_BYTES]).unwrap();
+    let count_bytes_of_start = || {
+        let (files, earlier_count) =
+            (host.open_files(&host.create_spec("server", &["maps"])), count_read_bytes());
+        files.capture_declared_paths(false, &Progress::default()).unwrap();
+        count_read_bytes() - earlier_count
+    };
+    // The cache remembers an import only if its source is older than 2 s.
+    std::thread::sleep(Duration::from_millis(2_100));
+    let byte_count: usize = (0..20).map(|_| count_bytes_of_start()).sum();
+    assert!(byte_count < 4 * FILE_BYTES, "20 starts have read {byte_count} bytes");
+}

@@ -24,7 +24,7 @@ use understudy_protocol::codec::decode_value;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::records::HostIdentity;
-use understudy_supervisor::{Progress, TreePart};
+use understudy_supervisor::{MAX_VERIFICATION_AGE, Progress, TreePart};
 
 use super::acquisitions::Acquisition;
 use super::messages::{ContentOffer, Reply, Request};
@@ -96,7 +96,12 @@ pub(super) async fn accept_contents(
     let verifies_first = !is_urgent && kind != TransferKind::Staging;
     let mut acquisition = pin!(async {
         if verifies_first {
-            source.verify_contents(offer.contents.clone()).await?;
+            source.verify_contents(offer.contents.clone(), MAX_VERIFICATION_AGE).await?;
+        } else if let Err(error) =
+            source.verify_contents(offer.contents.clone(), Duration::MAX).await
+        {
+            // Each open by a process repeats this comparison.
+            tracing::debug!("cannot search the cache for changed entries: {error:#}");
         }
         for content in offer.contents.iter() {
             if kind == TransferKind::SecondSpare && !host.content_cache.contains_content(content) {
@@ -106,7 +111,11 @@ pub(super) async fn accept_contents(
             source.acquire_content(content).await?;
         }
         if !verifies_first {
-            source.spawn_verification(offer.contents.clone());
+            source.replace_damaged_contents(offer.contents.clone()).await;
+            // A replacement that has begun must finish before a process opens the entry.
+            for content in offer.contents.iter() {
+                source.acquire_content(content).await?;
+            }
         }
         anyhow::Ok(())
     });
@@ -128,9 +137,8 @@ pub(crate) async fn fetch_content(
 ) -> anyhow::Result<()> {
     let source =
         ContentSource { host: host.clone(), source: source.clone(), priority: Priority::Seeding };
-    source.acquire_content(&content).await?;
-    source.spawn_verification(Arc::new(vec![content]));
-    Ok(())
+    source.verify_contents(Arc::new(vec![content.clone()]), MAX_VERIFICATION_AGE).await?;
+    source.acquire_content(&content).await
 }
 
 /// Answers `Request::FetchContent`.
@@ -142,7 +150,12 @@ pub(super) async fn send_content(
     let (cache, hash) = (host.content_cache.clone(), content.hash);
     let file = Arc::new(match cache.find_open_content(&hash) {
         Some(file) => file,
-        None => run_file_operation(FILE_TIMEOUT, move |_| cache.open_content(&hash)).await?,
+        None => {
+            run_file_operation(FILE_TIMEOUT, move |progress| {
+                cache.open_verified_content(&hash, progress)
+            })
+            .await?
+        }
     });
     for offset in (0..content.size).step_by(FRAME_BYTES) {
         let (file, length) = (file.clone(), (content.size - offset).min(FRAME_BYTES as u64));
@@ -199,11 +212,15 @@ impl ContentSource {
         .await
     }
 
-    async fn import_or_download(&self, content: &ContentReference) -> anyhow::Result<()> {
-        let timeout = match self.priority {
+    fn get_progress_timeout(&self) -> Duration {
+        match self.priority {
             Priority::Seeding => URGENT_FILE_TIMEOUT,
             Priority::Staging => FILE_TIMEOUT,
-        };
+        }
+    }
+
+    async fn import_or_download(&self, content: &ContentReference) -> anyhow::Result<()> {
+        let timeout = self.get_progress_timeout();
         let mut has_detached = false;
         while !self.host.content_cache.contains_content(content) {
             let acquisition = if content.is_tree() {

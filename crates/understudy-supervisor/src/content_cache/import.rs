@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
@@ -15,7 +15,7 @@ use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::pack::encode_pack;
 use understudy_protocol::ids::ContentHash;
 
-use super::{ContentCache, PartialEntry, TreePart};
+use super::{ContentCache, MAX_VERIFICATION_AGE, PartialEntry, TreePart};
 use crate::Progress;
 use crate::host_files::{convert_path, get_path_errno};
 
@@ -27,7 +27,7 @@ const WRITE_BACK_BYTES: usize = 4 << 20;
 
 /// A file that changed more recently than this can change again without a new timestamp, so its
 /// hash is not remembered.
-const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
+pub(super) const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
 
 /// The hash and length of some content.
 pub(crate) type Identity = (ContentHash, u64);
@@ -277,13 +277,12 @@ impl ContentCache {
         ) -> io::Result<(Vec<Result<Identity, i32>>, bool)>,
     ) -> io::Result<Arc<Import>> {
         let is_expected = |hash| expected_hash.is_none_or(|expected| expected == hash);
-        let requested_at = Instant::now();
         let slot = self.lock_imports().entry(key).or_default().clone();
         progress.set_dependency(&slot.progress);
         let mut result = slot.result.lock().expect("lock is not poisoned");
         if let Some(import) = &*result
             && (!is_expected(import.identity.0)
-                || self.verify_entry(&import.identity.0, requested_at, &slot.progress)?)
+                || self.verify_entry(&import.identity.0, MAX_VERIFICATION_AGE, &slot.progress)?)
         {
             return Ok(import.clone());
         }
@@ -292,7 +291,7 @@ impl ContentCache {
         let (members, is_repeatable) = write_entry(&mut entry, &slot.progress)?;
         let import = Arc::new(Import { identity: entry.get_identity(), members });
         if is_expected(import.identity.0)
-            && !self.verify_entry(&import.identity.0, requested_at, &slot.progress)?
+            && !self.verify_entry(&import.identity.0, MAX_VERIFICATION_AGE, &slot.progress)?
         {
             self.commit_entry(entry)?;
         }

@@ -11,7 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{Resource, getrlimit};
 use tempfile::NamedTempFile;
@@ -19,9 +19,11 @@ use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
 pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
-use self::import::{ImportKey, ImportSlot};
+use self::import::{ImportKey, ImportSlot, TIMESTAMP_GRANULARITY};
 pub use self::tree::TreePart;
-use self::verification::Verification;
+pub use self::verification::MAX_VERIFICATION_AGE;
+use self::verification::{Verification, create_damage_error};
+use crate::Progress;
 
 const TEMPORARY_PREFIX: &str = "partial-";
 
@@ -111,16 +113,26 @@ impl ContentCache {
     /// Opens the content with `hash` for reading, unless it has failed a verification.
     pub fn open_content(&self, hash: &ContentHash) -> io::Result<File> {
         if self.lock_entries().damaged_hashes.contains(hash) {
-            let message = format!("entry {hash} of the content cache is damaged");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            return Err(create_damage_error(hash));
         }
         File::open(self.get_entry_path(hash))
     }
 
-    /// Returns the content with `hash` if it is kept open. It does no I/O. The file offset is shared, so
-    /// the caller reads at explicit offsets.
+    /// Returns the content with `hash` if it is kept open, and unchanged since its verification. It does no
+    /// I/O. The file offset is shared, so the caller reads at explicit offsets.
     pub fn find_open_content(&self, hash: &ContentHash) -> Option<File> {
-        self.lock_entries().open_files.get(hash)?.try_clone().ok()
+        let (verification, file) = self.find_verification(hash)?;
+        file.filter(|file| verification.covers_file(file, Duration::MAX))
+    }
+
+    /// Like [`Self::find_open_content`], but it hashes a changed entry, and opens one that is not kept open.
+    pub fn open_verified_content(
+        &self,
+        hash: &ContentHash,
+        progress: &Progress,
+    ) -> io::Result<File> {
+        self.verify_entry(hash, Duration::MAX, progress)?;
+        self.find_open_content(hash).map_or_else(|| self.open_content(hash), Ok)
     }
 
     /// Fails unless the disk has room for `required_bytes`, so that a copy does not fill it in vain.
@@ -179,13 +191,21 @@ impl ContentCache {
             let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
             let open_count = self.lock_entries().open_files.len() as u64;
             let has_room = open_count < MAX_OPEN_ENTRY_COUNT.min(descriptor_limit / 4);
-            let file = has_room.then(|| File::open(partial.file.path())).transpose()?;
+            // A later write then changes the time, however coarse it is.
+            partial.file.as_file().set_modified(SystemTime::now() - 2 * TIMESTAMP_GRANULARITY)?;
+            let file = File::open(partial.file.path())?;
+            let is_damaged = self.lock_entries().damaged_hashes.contains(&hash);
+            if is_damaged && let Err(error) = self.start_overwrite(&hash, &file) {
+                tracing::debug!(%hash, %error, "cannot open a damaged entry of the content cache");
+            }
             partial.file.persist(self.get_entry_path(&hash))?;
+            let verification = Arc::new(Verification::new(&file)?);
+            let _unlinked_file = self.lock_entries().open_files.remove(&hash);
             let mut entries = self.lock_entries();
             entries.last_used.insert(hash, Instant::now());
-            entries.verifications.insert(hash, Arc::new(Verification::new(Instant::now())));
+            entries.verifications.insert(hash, verification);
             entries.damaged_hashes.remove(&hash);
-            entries.open_files.extend(file.map(|file| (hash, file)));
+            entries.open_files.extend(has_room.then_some((hash, file)));
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Declared trees in the cache. A tree is present once its index and all its parts are.
 
 use std::collections::HashSet;
-use std::io::{self, Read};
+use std::io;
 
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::index::TreeIndex;
@@ -32,8 +32,7 @@ impl ContentCache {
 
     /// Returns the parts of `tree`, whose index is in the cache.
     pub fn list_tree_parts(&self, tree: &ContentReference) -> io::Result<Vec<TreePart>> {
-        let mut bytes = Vec::new();
-        self.open_content(&tree.hash)?.read_to_end(&mut bytes)?;
+        let bytes = self.read_entry(&tree.hash)?;
         let list_parts = || {
             let index = TreeIndex(&bytes);
             let create_pack = |(hash, size)| TreePart {

@@ -143,8 +143,7 @@ impl SystemIndex {
     }
 
     fn read_index(cache: &ContentCache, index: &ContentReference) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        cache.open_content(&index.hash)?.read_to_end(&mut bytes)?;
+        let bytes = cache.read_entry(&index.hash)?;
         let (entries, listings) = (bytes.split_first_chunk())
             .and_then(|(count, rest)| {
                 rest.split_at_checked(u32::from_le_bytes(*count) as usize * ENTRY_BYTES)

@@ -12,7 +12,7 @@ use understudy_protocol::ids::ContentHash;
 
 use super::walk::{ContentFingerprints, Scan, Walk};
 use crate::visibility::Visibility;
-use crate::{ContentCache, Progress};
+use crate::{ContentCache, MAX_VERIFICATION_AGE, Progress};
 
 /// The pause before each background scan.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
@@ -119,7 +119,7 @@ impl SystemScanner {
             size: bytes.len() as u64,
             path: ContentReference::encode_system_index_path(declared_trees),
         };
-        if !cache.verify_content(&index, requested_at, progress)? {
+        if !cache.verify_content(&index, MAX_VERIFICATION_AGE, progress)? {
             let mut writer = cache.begin_insert(&index)?;
             writer.write_all(bytes)?;
             writer.finish_insert()?;
