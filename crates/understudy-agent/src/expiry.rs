@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use understudy_arbiter::{Arbiter, ArbiterError};
+use understudy_operator::config::HostLimits;
+use understudy_protocol::compatibility::is_second_release_or_earlier;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostRecord, MatchRecord};
 use understudy_protocol::time::HostTime;
@@ -51,7 +53,8 @@ impl ExpiryTracker {
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
     ) -> Duration {
-        (holders.into_iter().map(|host| host.retention_seconds))
+        let default_seconds = HostLimits::default().get_retention().as_secs();
+        (holders.into_iter().map(|host| find_retention_seconds(host).unwrap_or(default_seconds)))
             .chain(record.end.as_ref().and_then(|end| end.retention_seconds))
             .map(Duration::from_secs)
             .fold(self.own_retention, Duration::max)
@@ -81,6 +84,7 @@ impl ExpiryTracker {
     }
 
     /// Does the same for the registered holders of `record`. Without the record, they cannot serve their copies.
+    /// A holder that does not publish its retention removes the record itself.
     pub async fn has_expired(
         &self,
         arbiter: &Arbiter,
@@ -89,8 +93,15 @@ impl ExpiryTracker {
         if !self.is_past_retention(record, []) {
             return Ok(false);
         }
-        Ok(self.is_past_retention(record, &read_holders(arbiter, record).await?))
+        let holders = read_holders(arbiter, record).await?;
+        Ok(holders.iter().all(|host| find_retention_seconds(host).is_some())
+            && self.is_past_retention(record, &holders))
     }
+}
+
+/// Returns the retention of `host`, if its release publishes that.
+fn find_retention_seconds(host: &HostRecord) -> Option<u64> {
+    (!is_second_release_or_earlier(&host.compatibility_class)).then_some(host.retention_seconds)
 }
 
 async fn read_holders(

@@ -2,10 +2,15 @@
 
 mod first_release;
 
+use std::fs;
+use std::time::Duration;
+
+use understudy_operator::AgentConfig;
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 use understudy_testing::wait_until;
 
 use crate::results::{MEMBER_OPTIONS, get_match_directory, kill_hosts};
+use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster};
 
 /// Writes the records of the running host `other`, whose class differs from that of `host-1`.
@@ -40,6 +45,30 @@ async fn a_drain_prefers_a_host_that_keeps_modification_times() {
     cluster.run_command("host drain host-1");
     let record = cluster.connect_arbiter().await.get_record::<MatchRecord>("one").await;
     assert_eq!(record.unwrap().unwrap().value.end.unwrap().copy_hosts, ["host-4"]);
+}
+
+#[tokio::test]
+async fn a_shorter_retention_removes_no_results_of_hosts_that_do_not_publish_theirs() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record: HostRecord = arbiter.get_record("host-2").await.unwrap().unwrap().value;
+    (record.compatibility_class, record.retention_seconds) = ("peer3-runtime2-cpu-b".into(), 0);
+    arbiter.put_record("host-2", &record).await.unwrap();
+    let config_path = "cluster/hosts/host-1/agent.toml";
+    let mut config = AgentConfig::load_file(cluster.get_path(config_path)).unwrap();
+    config.limits.retention = Some(Duration::from_secs(1));
+    config.save_file(&cluster.get_path(config_path)).unwrap();
+    let _agent = ChildAgent::spawn_agent(&cluster, config_path);
+    // The first sweep observes the end. The third removal of a newer directory shows a whole later one.
+    let expired_path = cluster.get_path("cluster/hosts/host-1/state/matches/0123456789abcdef");
+    for _ in 0..3 {
+        fs::create_dir(&expired_path).unwrap();
+        wait_until(|| !expired_path.exists(), TIMEOUT);
+    }
+    assert!(arbiter.get_record::<MatchRecord>("one").await.unwrap().is_some());
 }
 
 /// WO6: if no upgraded host is left, the copy goes to one that truncates modification times.

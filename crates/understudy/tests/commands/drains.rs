@@ -4,9 +4,12 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use understudy_operator::AgentConfig;
-use understudy_testing::wait_until;
+use understudy_operator::api::LogsQuery;
+use understudy_operator::{AgentConfig, ApiClient, ClientError};
+use understudy_protocol::records::MatchRecord;
+use understudy_testing::{wait_until, wait_until_async};
 
+use crate::api::load_admin_config;
 use crate::results::{MEMBER_OPTIONS, break_directory, get_match_directory, kill_hosts};
 use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster};
@@ -203,6 +206,79 @@ fn a_drain_waits_only_once_for_a_holder_that_stops_during_its_copies() {
     }
     cluster.signal_host("host-2", Signal::STOP);
     cluster.run_command("host drain host-1 --timeout 70s");
+}
+
+#[tokio::test]
+async fn a_drain_copies_the_only_files_first_although_a_later_page_lists_them() {
+    const PAGE_ENTRY_COUNT: u64 = 8192;
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", "--primary-host host-3 --backup-host host-2");
+    let spare_path = get_match_directory(&cluster, "host-1").join("console");
+    wait_until(|| fs::metadata(&spare_path).is_ok_and(|file| file.len() > 0), TIMEOUT);
+    cluster.run_command("match stop one");
+    // As many as a drain copies at once.
+    let held_names = ["z0", "z1", "z2", "z3"];
+    for name in held_names {
+        cluster.start_match(name, MEMBER_OPTIONS);
+        cluster.run_command(&format!("match stop {name}"));
+    }
+    let arbiter = cluster.connect_arbiter().await;
+    let read_record = async |name| arbiter.get_record::<MatchRecord>(name).await.unwrap().unwrap();
+    let (template, mut writes) = (read_record("one").await.value, tokio::task::JoinSet::new());
+    for index in 1..=PAGE_ENTRY_COUNT {
+        let (arbiter, mut record) = (arbiter.clone(), template.clone());
+        (record.descriptor.id.0, record.descriptor.name) = (index, format!("padding-{index}"));
+        writes.spawn(async move {
+            while arbiter.put_record(&record.descriptor.name, &record).await.is_err() {}
+        });
+        if writes.len() == 256 {
+            writes.join_next().await;
+        }
+    }
+    writes.join_all().await;
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
+    kill_hosts(&cluster, &["host-2"]);
+    wait_until(|| cluster.get_host_state("host-2") != "up", TIMEOUT);
+
+    cluster.run_command("host drain host-1");
+    let mut copy_revisions = Vec::new();
+    for name in held_names.into_iter().chain(["one"]) {
+        let record = read_record(name).await;
+        assert!(!record.value.end.unwrap().copy_hosts.is_empty(), "{name} was not copied");
+        copy_revisions.push((record.revision, name == "one"));
+    }
+    assert!(!copy_revisions.iter().min().unwrap().1, "{copy_revisions:?}");
+}
+
+#[tokio::test]
+async fn a_gap_is_transient_only_while_a_host_that_may_fill_it_is_unreachable() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
+    let spare_path = get_match_directory(&cluster, "host-3").join("console");
+    wait_until(|| fs::read_to_string(&spare_path).is_ok_and(|it| it.contains("\n100\n")), TIMEOUT);
+    kill_hosts(&cluster, &["host-3"]);
+    let client = ApiClient::new(&load_admin_config(&cluster)).unwrap();
+    let query = LogsQuery { offset: 20, wait: true, id: None };
+    // A member can fill its gap before the last copy is truncated.
+    let wait_for_gap = async |hosts: &[&str], is_expected: fn(&ClientError) -> bool| {
+        let get_path = |host: &&str| get_match_directory(&cluster, host).join("console");
+        let paths: Vec<_> = hosts.iter().map(get_path).collect();
+        let has_gap = async || {
+            for path in &paths {
+                fs::File::options().write(true).open(path).unwrap().set_len(20).unwrap();
+            }
+            client.read_logs("one", &query).await.is_err_and(|error| is_expected(&error))
+        };
+        wait_until_async(has_gap, TIMEOUT).await;
+    };
+    let names_spare =
+        |error: &ClientError| error.is_transient() && error.to_string().contains("host-3");
+    wait_for_gap(&["host-1", "host-2"], names_spare).await;
+
+    cluster.restart_dead_agents();
+    wait_until_async(async || client.read_logs("one", &query).await.is_ok(), TIMEOUT).await;
+    wait_for_gap(&["host-1", "host-2", "host-3"], |error| !error.is_transient()).await;
 }
 
 /// K14: without a spare, output has one copy from the loss of a member's disk until its repair.

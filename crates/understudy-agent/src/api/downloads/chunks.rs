@@ -31,6 +31,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a request waits for a member to learn of the end of its match.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Ends the error of a host that answers, but lacks the requested bytes of a running match.
+pub(super) const NO_MEMBER_REASON: &str = "has no member of the match";
+
 #[derive(Clone, Copy)]
 pub(super) struct ChunkRequest {
     pub kind: ArtifactKind,
@@ -140,7 +143,7 @@ pub(super) async fn read_local_chunk(
         Some(chunk) if !is_running || known_length.is_some() || offset < chunk.length => Ok(chunk),
         // The match may have moved since its record was read, or a paused member may return.
         _ if view.get_record().end.is_none() => {
-            Err(create_error(ErrorCode::HostUnavailable, "has no member of the match".into()))
+            Err(create_error(ErrorCode::HostUnavailable, NO_MEMBER_REASON.into()))
         }
         _ => Err(create_error(ErrorCode::NotFound, "has no copy".into())),
     }

@@ -217,39 +217,34 @@ impl ApiState {
             anyhow::Ok(HashSet::<MatchId>::from_iter(store.list_matches().await?))
         };
         let stored_ids = list_stored_ids.await;
-        let hand_over = async {
-            let mut errors = Vec::new();
+        let is_stored = |record: &MatchRecord| {
+            (record.end.is_some() && self.is_listed_holder(record))
+                || stored_ids.as_ref().is_ok_and(|it| it.contains(&record.descriptor.id))
+        };
+        let (mut records, mut hosts) = (Vec::new(), None);
+        let scan = async {
             let mut scan = MatchScan::start_scan(self.clone(), ListOptions::default()).await?;
             while let Some(batch) = scan.read_batch().await? {
-                let mut records: Vec<_> = (batch.matches.iter().map(|stored| &stored.record.value))
-                    .filter(|record| {
-                        (record.end.is_some() && self.is_listed_holder(record))
-                            || stored_ids
-                                .as_ref()
-                                .is_ok_and(|it| it.contains(&record.descriptor.id))
-                    })
-                    .collect();
-                // Only a holder has the files, so its copies come first if the drain times out.
-                records.sort_by_key(|record| !self.is_listed_holder(record));
-                let hosts = Mutex::new(Arc::new(HostTable::clone(&batch.hosts)));
-                let hand_overs: Vec<_> = (records.into_iter())
-                    .map(|record| self.hand_over_and_refresh_hosts(record, &hosts))
-                    .collect();
-                let results: Vec<_> =
-                    stream::iter(hand_overs).buffer_unordered(COPY_CONCURRENCY).collect().await;
-                errors.extend(results.into_iter().filter_map(Result::err));
+                records
+                    .extend(batch.matches.into_iter().map(|it| it.record.value).filter(is_stored));
+                hosts = Some(batch.hosts);
             }
-            ApiResult::Ok(errors)
+            ApiResult::Ok(())
         };
-        let errors = match hand_over.await {
-            Ok(errors) => errors,
-            Err(_) if stored_ids.as_ref().is_ok_and(HashSet::is_empty) => return Ok(()),
-            Err(RequestError(error)) => {
-                let message =
-                    format!("cannot find the stored matches of host {}: {error}", self.host_name);
-                return Err(HandOverError { message, is_transient: true });
+        let scan_result = scan.await;
+        // The matches that a failed scan has listed are still copied.
+        let errors = match hosts {
+            Some(hosts) => self.hand_over_matches(records, hosts).await,
+            None => Vec::new(),
+        };
+        if let Err(RequestError(error)) = scan_result {
+            if stored_ids.as_ref().is_ok_and(HashSet::is_empty) {
+                return Ok(());
             }
-        };
+            let message =
+                format!("cannot find the stored matches of host {}: {error}", self.host_name);
+            return Err(HandOverError { message, is_transient: true });
+        }
         let Some(first) = errors.first() else {
             return stored_ids.map(drop).map_err(|error| HandOverError {
                 message: format!(
@@ -267,6 +262,31 @@ impl ApiState {
             errors.len()
         );
         Err(HandOverError { message, is_transient: errors.iter().any(|it| it.is_transient) })
+    }
+
+    /// Hands over `records`, beginning with those whose results would be unavailable if the drain timed out.
+    async fn hand_over_matches(
+        &self,
+        mut records: Vec<MatchRecord>,
+        hosts: Arc<HostTable>,
+    ) -> Vec<HandOverError> {
+        let is_remaining = |name: &String| {
+            *name != self.host_name
+                && hosts.0.get(name).is_some_and(|host| {
+                    host.condition == AgentCondition::Live && !host.record.value.is_draining
+                })
+        };
+        // Only a holder has the files.
+        records.sort_by_cached_key(|record| {
+            (!self.is_listed_holder(record), list_holders(record).any(is_remaining))
+        });
+        let hosts = Mutex::new(hosts);
+        stream::iter(0..records.len())
+            .map(|index| self.hand_over_and_refresh_hosts(&records[index], &hosts))
+            .buffer_unordered(COPY_CONCURRENCY)
+            .filter_map(|result| std::future::ready(result.err()))
+            .collect()
+            .await
     }
 
     /// Hands over the match of `record`. If that may have waited for a dead host, it reads `hosts` again, so

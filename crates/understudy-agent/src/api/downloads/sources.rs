@@ -14,7 +14,7 @@ use understudy_protocol::records::{
 };
 
 use super::archives::open_local_archive;
-use super::chunks::{Chunk, ChunkRequest, read_local_chunk, read_remote_chunk};
+use super::chunks::{Chunk, ChunkRequest, NO_MEMBER_REASON, read_local_chunk, read_remote_chunk};
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::host_table::AgentCondition;
@@ -174,7 +174,7 @@ impl Sources {
         self.search_bytes(request).await.map_err(|(error, _)| error)
     }
 
-    /// Does the same. An error comes with the end of the gap, if no host will ever have the bytes.
+    /// Does the same. An error comes with the end of the gap, if no holder will ever have the bytes.
     pub async fn search_bytes(
         &mut self,
         request: ChunkRequest,
@@ -204,6 +204,8 @@ impl Sources {
         let spare_hosts: Vec<_> =
             self.view.stored.status.iter().flat_map(MatchStatus::list_spare_hosts).collect();
         let (mut failures, mut gap_end) = (Failures::default(), u64::MAX);
+        // The failures of spares and former members that may have the bytes.
+        let mut other_failures = Vec::new();
         for (index, name) in self.host_names.iter().enumerate() {
             let is_holder = is_holder(&self.view, name);
             let is_produced = length.is_some_and(|length| offset < length);
@@ -228,7 +230,14 @@ impl Sources {
                     self.add_failure(&mut failures, name, error);
                     continue;
                 }
-                Err(_) => continue,
+                Err(error) => {
+                    if !error.has_code(ErrorCode::NotFound)
+                        && !error.0.message.ends_with(NO_MEMBER_REASON)
+                    {
+                        other_failures.push((name, error));
+                    }
+                    continue;
+                }
             };
             let reported_length = if is_holder || is_lost { chunk.length } else { 0 };
             let known_length = *length.insert(length.unwrap_or(0).max(reported_length));
@@ -258,8 +267,13 @@ impl Sources {
         };
         let subject =
             format!("the {description} of match {}", self.view.get_record().descriptor.name);
+        // A repair does not wait for a host that is no holder, since that may never return.
+        let is_skippable = !failures.is_transient;
         let problem = match length {
             Some(length) if offset < length => {
+                for (name, error) in other_failures {
+                    self.add_failure(&mut failures, name, error);
+                }
                 gap_end = gap_end.min(length);
                 format!("{subject} lacks the bytes from offset {offset} to {gap_end}")
             }
@@ -267,7 +281,7 @@ impl Sources {
             Some(_) => format!("{subject} may continue after offset {offset}"),
             None => format!("cannot read {subject} from offset {offset} on"),
         };
-        Err((failures.create_error(&problem), (!failures.is_transient).then_some(gap_end)))
+        Err((failures.create_error(&problem), is_skippable.then_some(gap_end)))
     }
 
     /// Returns a tar archive of the written files.
