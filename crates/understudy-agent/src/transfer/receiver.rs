@@ -172,6 +172,8 @@ impl Receiver {
         {
             Ok(spare) => spare,
             Err(Ok(refusal)) => {
+                let (name, peer) = (&self.descriptor.name, self.link.get_peer_agent());
+                tracing::debug!(name, %peer, "incoming transfer refused: {refusal}");
                 self.link.send_message(&Reply::Ok(Err::<(), Refusal>(refusal))).await.ok()?;
                 return Some(self.link);
             }
@@ -190,7 +192,8 @@ impl Receiver {
     async fn finish_exchange(mut self, result: anyhow::Result<()>) -> Option<Link> {
         let reply: Reply<()> = result.map_err(|error| format!("{error:#}"));
         if let Err(reason) = &reply {
-            tracing::debug!(peer = %self.link.get_peer_agent(), "incoming transfer failed: {reason}");
+            let (name, peer) = (&self.descriptor.name, self.link.get_peer_agent());
+            tracing::debug!(name, %peer, "incoming transfer failed: {reason}");
         }
         self.link.send_message(&reply).await.ok()?;
         reply.ok().map(|()| self.link)
