@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use understudy_protocol::ids::AgentId;
 
 use crate::checker::Violation;
+use crate::host::RESUMPTION_TIME;
 use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::World;
 
@@ -93,9 +94,11 @@ impl Interruptions {
                 self.next_stall_at += sample_exponential(world, self.fleet_stall_interval);
                 let duration =
                     sample_exponential(world, MEAN_STALL_DURATION).min(MAX_STALL_DURATION);
-                log.stalls.extend(
-                    (duration >= MIN_RECORDED_STALL_DURATION).then_some(now..now + duration),
-                );
+                // A stall that starts before all threads have resumed extends the previous one.
+                match log.stalls.last_mut().filter(|stall| now < stall.end + RESUMPTION_TIME) {
+                    Some(stall) => stall.end = stall.end.max(now + duration),
+                    None => log.stalls.push(now..now + duration),
+                }
                 duration
             };
             world.pause_host(host, now + duration);
@@ -133,11 +136,13 @@ impl Interruptions {
             let log = &self.logs[host];
             let contains_event =
                 |range: &Range<Time>| (range.start..range.end + max_delay).contains(&time);
+            let mut long_stalls =
+                log.stalls.iter().filter(|it| it.end - it.start >= MIN_RECORDED_STALL_DURATION);
             let count = if log.crashed_at.is_some_and(|crashed_at| crashed_at <= time) {
                 &mut counts.crashed
             } else if log.pauses.iter().any(contains_event) {
                 &mut counts.paused
-            } else if log.stalls.iter().any(contains_event) {
+            } else if long_stalls.any(contains_event) {
                 &mut counts.stalled
             } else {
                 &mut counts.healthy

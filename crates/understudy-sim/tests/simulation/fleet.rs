@@ -27,8 +27,11 @@ fn rack_loss_with_an_election_repairs_each_match_once() {
 
 #[test]
 fn pauses_stalls_and_two_rack_losses_cause_no_verdict_on_a_running_host() {
-    // In a short run, no stall may be long enough for a verdict. The next seed is then checked too.
-    assert!((0..8).any(check_verdicts), "no seed has verdicts on both paused and stalled hosts");
+    // In a short run, no stall may be long enough for a verdict.
+    let threads: Vec<_> =
+        (0..8).map(|seed| std::thread::spawn(move || check_verdicts(seed))).collect();
+    let results: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+    assert!(results.contains(&true), "no seed has verdicts on both paused and stalled hosts");
 }
 
 /// Returns whether the run with `seed` has verdicts on both paused and stalled hosts.
