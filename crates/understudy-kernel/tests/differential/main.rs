@@ -9,6 +9,7 @@
 mod support;
 mod descriptors;
 mod files;
+mod ports;
 mod sockets;
 mod watches;
 
@@ -24,7 +25,6 @@ use understudy_testing::enter_wrapper;
 
 const DEFAULT_SEED_COUNT: u64 = 400;
 const OPERATION_COUNT: usize = 300;
-const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// The descriptors that operations use. Higher ones are closed at once.
 const DESCRIPTORS: Range<i64> = 3..11;
@@ -83,9 +83,8 @@ fn prepare_directories(machine: &mut Machine, directory: &std::path::Path) {
     assert_eq!(run_syscall!(machine, SYS_chdir, c"/game".as_ptr()), 0);
 }
 
-/// Returns false if the sequence must be repeated, because ports of Linux have collided. Each result up to
-/// that point is compared, and any difference panics.
-fn compare_sequence(seed: u64, operations: &[Operation]) -> bool {
+/// Calls `prepare_operation` with `seed` and the index of each operation before that runs.
+fn compare_sequence(seed: u64, operations: &[Operation], prepare_operation: fn(u64, usize)) {
     let mut machine = Machine::new(&ProgramSpec {
         read_paths: vec!["/game".into()],
         ..ProgramSpec::new("/game/server", Vec::new())
@@ -95,15 +94,13 @@ fn compare_sequence(seed: u64, operations: &[Operation]) -> bool {
     let mut random = Rng::with_seed(seed);
     let mut history = Vec::new();
     for index in 0..OPERATION_COUNT {
+        prepare_operation(seed, index);
         let (operation, operation_seed) = (choose_value(&mut random, operations), random.u64(..));
         let [expected, actual] = [&mut Linux as &mut dyn System, &mut machine].map(|system| {
             let description = operation(system, &mut Rng::with_seed(operation_seed));
             run_syscall!(system, SYS_close_range, DESCRIPTORS.end, u32::MAX, 0);
             description
         });
-        if sockets::has_port_collision(&mut Linux) {
-            break;
-        }
         assert!(
             expected == actual,
             "{}\nseed {seed}, operation {index}:\n  Linux: {expected}\nvirtual: {actual}",
@@ -125,21 +122,20 @@ fn compare_sequence(seed: u64, operations: &[Operation]) -> bool {
             .unwrap()
             .success()
     );
-    history.len() == OPERATION_COUNT
 }
 
 fn compare_kernels(operations: &[Operation]) {
     let script = r#"ip link set lo up && exec unshare --map-user=1000 --map-group=1000 "$@""#;
-    if !enter_wrapper(&["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]) {
-        return;
+    if enter_wrapper(&["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]) {
+        compare_sequences(operations, |_, _| {});
     }
+}
+
+fn compare_sequences(operations: &[Operation], prepare_operation: fn(u64, usize)) {
     run_syscall!(Linux, SYS_close_range, DESCRIPTORS.start, u32::MAX, 0);
     let seed_count =
         std::env::var("SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        let is_complete = (0..MAX_ATTEMPT_COUNT).any(|_| compare_sequence(seed, operations));
-        assert!(is_complete, "seed {seed}: ports collided in {MAX_ATTEMPT_COUNT} attempts");
-    }
+    (0..seed_count).for_each(|seed| compare_sequence(seed, operations, prepare_operation));
 }
 
 #[test]
@@ -176,10 +172,10 @@ fn matches_linux_on_pipes_timers_and_epoll() {
     ]);
 }
 
-fn compare_sockets(create_socket: Operation, address_socket: Operation) {
+fn list_socket_operations(create_socket: Operation, address_socket: Operation) -> Vec<Operation> {
     use descriptors::{manage_descriptor, poll_descriptors, use_level_triggered_epoll};
     use sockets::{control_socket, transfer_message};
-    compare_kernels(&[
+    vec![
         create_socket,
         address_socket,
         address_socket,
@@ -190,20 +186,31 @@ fn compare_sockets(create_socket: Operation, address_socket: Operation) {
         manage_descriptor,
         poll_descriptors,
         use_level_triggered_epoll,
-    ]);
+    ]
 }
 
 #[test]
 fn matches_linux_on_udp() {
-    compare_sockets(sockets::create_udp_socket, sockets::address_udp_socket);
+    compare_kernels(&list_socket_operations(
+        sockets::create_udp_socket,
+        sockets::address_udp_socket,
+    ));
 }
 
 #[test]
 fn matches_linux_on_tcp() {
-    compare_sockets(sockets::create_tcp_socket, sockets::address_tcp_socket);
+    // Only `set_ephemeral_port` uses the capabilities.
+    if enter_wrapper(&["unshare", "--map-user=1000", "--map-group=1000", "--keep-caps", "--net"]) {
+        let operations =
+            list_socket_operations(sockets::create_tcp_socket, sockets::address_tcp_socket);
+        compare_sequences(&operations, ports::set_ephemeral_port);
+    }
 }
 
 #[test]
 fn matches_linux_on_unix_sockets() {
-    compare_sockets(sockets::create_unix_socket, sockets::address_unix_socket);
+    compare_kernels(&list_socket_operations(
+        sockets::create_unix_socket,
+        sockets::address_unix_socket,
+    ));
 }

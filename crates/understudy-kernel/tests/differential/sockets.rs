@@ -1,15 +1,13 @@
 //! Operations on non-blocking loopback and Unix sockets. Transfers never fill a buffer.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use fastrand::Rng;
 use libc::*;
 
+use crate::ports::FIRST_EPHEMERAL_PORT;
 use crate::support::system::System;
 use crate::{DESCRIPTORS, choose_value, generate_bytes, summarize_bytes};
-
-const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 /// Replaces an ephemeral port, which differs between the kernels.
 fn normalize_address(address: Option<SocketAddr>) -> Option<SocketAddr> {
@@ -30,33 +28,6 @@ fn get_option(system: &mut dyn System, descriptor: i64, level: i32, name: i32) -
         ),
         value,
     )
-}
-
-/// Returns whether a listener shares its ephemeral port with another listener, or a TCP socket with its peer.
-/// Linux chooses these ports at random, and a connection may then reach another socket than intended.
-pub fn has_port_collision(system: &mut dyn System) -> bool {
-    let mut listener_cookies = HashMap::new();
-    DESCRIPTORS.into_iter().any(|descriptor| {
-        if get_option(system, descriptor, SOL_SOCKET, SO_PROTOCOL).1 != IPPROTO_TCP {
-            return false;
-        }
-        let [port, peer_port] = [SYS_getsockname, SYS_getpeername]
-            .map(|number| system.query_address(number, descriptor).1.map(|address| address.port()));
-        // Duplicates of a descriptor have the same cookie.
-        let (mut cookie, mut length) = (0u64, 8);
-        run_syscall!(
-            system,
-            SYS_getsockopt,
-            descriptor,
-            SOL_SOCKET,
-            SO_COOKIE,
-            &raw mut cookie,
-            &raw mut length
-        );
-        let is_listener = get_option(system, descriptor, SOL_SOCKET, SO_ACCEPTCONN).1 == 1;
-        port == peer_port
-            || (is_listener && *listener_cookies.entry(port).or_insert(cookie) != cookie)
-    })
 }
 
 fn create_ip_socket(system: &mut dyn System, random: &mut Rng, kind: i32) -> (i64, String) {
