@@ -39,7 +39,10 @@ struct Fixture {
 
 impl Fixture {
     fn without_gateway() -> Self {
-        let mut machine = create_machine();
+        Self::from_machine(create_machine())
+    }
+
+    fn from_machine(mut machine: Machine) -> Self {
         let destinations = DESTINATIONS.map(|text| text.parse().unwrap());
         machine.apply_event(Event::Destinations(destinations.into()));
         Self { machine, gateway: PlayerIndex(0), sent_byte_count: 0, failures: Vec::new() }
@@ -253,6 +256,16 @@ fn writes_stop_at_the_window_of_the_connection_and_of_the_session() {
     fixture.send_frame(GatewayFrame::Credit(FIRST, 100 << 10));
     assert_eq!(fixture.machine.poll_epoll(epoll), Ok(vec![(sockets[0], EPOLLOUT)]));
     assert_eq!(fixture.machine.write_bytes(sockets[0], &payload), 100 << 10);
+}
+
+#[test]
+fn the_second_machine_has_no_reserve_beyond_the_window_of_the_session() {
+    let machine = Machine::with_version(&create_program(), MachineVersion::Second);
+    let mut fixture = Fixture::from_machine(machine);
+    fixture.replace_gateway();
+    let sockets = [1, 2, 3, 4].map(|id| fixture.establish_connection(RequestId(id)));
+    let counts = sockets.map(|socket| fixture.machine.write_bytes(socket, &vec![1; 1 << 20]));
+    assert_eq!(counts, [208 << 10, 208 << 10, 208 << 10, negate_errno(EAGAIN)]);
 }
 
 #[test]

@@ -364,12 +364,20 @@ fn reports_the_accept_of_a_player_from_the_third_version() {
 
 #[test]
 fn closes_players_that_nothing_accepts() {
-    let mut machine = create_machine();
+    check_unaccepted_players(MachineVersion::Second, |player| Output::Closed { player });
+    check_unaccepted_players(MachineVersion::CURRENT, |player| Output::Aborted { player });
+}
+
+fn check_unaccepted_players(
+    version: MachineVersion,
+    create_output: fn(PlayerIndex) -> Output<'static>,
+) {
+    let mut machine = Machine::with_version(&create_program(), version);
     let listener = machine.open_server("::", TCP_PORT, 0);
     machine.join_player(PlayerIndex(0), TCP_PORT);
     run_syscall!(machine, SYS_close, listener);
     machine.join_player(PlayerIndex(1), TCP_PORT);
-    machine.assert_outputs(&[0, 1].map(|index| Output::Aborted { player: PlayerIndex(index) }));
+    machine.assert_outputs(&[0, 1].map(PlayerIndex).map(create_output));
 }
 
 #[test]

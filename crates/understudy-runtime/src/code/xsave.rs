@@ -189,7 +189,7 @@ mod tests {
             (SaveKind::Fnstenv, &[0xd9], 6),
             (SaveKind::Fnsave, &[0xdd], 6),
         ];
-        for _ in 0..100_000 {
+        for _ in 0..100_000 * encodings.len() {
             random.fill(registers.as_mut_bytes());
             let (kind, opcode, operation) = random.choice(encodings).unwrap();
             let modrm = random.u8(..3) << 6 | operation << 3 | random.u8(..8);

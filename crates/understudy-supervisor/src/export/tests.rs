@@ -135,3 +135,14 @@ fn refuses_a_directory_with_an_earlier_download_but_not_one_with_other_files() {
         assert!(!directory.path().join(&later_path[1..]).exists());
     }
 }
+
+#[test]
+fn the_queue_is_bounded_and_discards_replies_after_its_writer_ends() {
+    let (mut queue, items) = ExportQueue::new();
+    assert_eq!(items.capacity(), Some(MAX_QUEUED_REPLY_COUNT));
+    drop(items);
+    let (stream, _peer) = UnixStream::pair().unwrap();
+    for _ in 0..10 * MAX_QUEUED_REPLY_COUNT {
+        queue.push_reply(Reply::FileData, &mut io::Read::take(&stream, 0)).unwrap();
+    }
+}
