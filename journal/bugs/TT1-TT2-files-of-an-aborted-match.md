@@ -19,6 +19,6 @@
 match, one of which contradicts its output. The download fails instead until the named host returns. The archive of the other member stays in its `state_directory`.
 
 **Tests.** `abort_within_a_step_never_depends_on_the_files_of_an_absent_backup`, `abort_within_a_step_accepts_the_files_of_a_member_that_answers`,
-`a_third_host_copies_the_results_of_an_aborted_match`. `stops_a_match_that_has_no_host_for_its_repair` has its original assertion again, and also requires that the files lack the exit.
+`a_stop_within_a_step_keeps_the_files_after_the_death_of_the_backup`, `a_third_host_copies_the_results_of_an_aborted_match`. `stops_a_match_that_has_no_host_for_its_repair` has its original assertion again, and also requires that the files lack the exit.
 
 **Cost.** A signal takes one more round trip between the members.

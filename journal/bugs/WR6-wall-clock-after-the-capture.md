@@ -7,4 +7,4 @@
 **Fix.** The program has not run by then, so the record with the first result sets the wall clock to that of the host. The same case is 0.00 s behind.
 A local run reads the wall clock after its capture.
 
-**Test.** `the_wall_clock_skips_the_capture_and_no_later_file_request`. **Cost.** None.
+**Tests.** `the_wall_clock_skips_the_capture_and_no_later_file_request`, and on real processes `the_wall_clock_of_a_match_includes_the_duration_of_its_capture`. **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Forwarded requests have their own pools.
 
-**Test.** `stalled_downloads_block_only_their_own_match_and_then_fail`.
+**Tests.** `stalled_downloads_block_no_forwarded_download`, `stalled_downloads_block_only_their_own_match_and_then_fail`.
 
 **Cost.** An agent can stream twice as many downloads.

@@ -6,6 +6,6 @@
 
 **Fix.** Each agent writes the missing pointers when it starts. Deleting the records was rejected, since their hosts still have results.
 
-**Test.** `restores_missing_pointers_and_keeps_the_records_of_the_root`.
+**Tests.** `a_restarted_agent_lists_a_match_whose_pointer_shard_0_has_lost`, `restores_missing_pointers_and_keeps_the_records_of_the_root`.
 
 **Cost.** In a fleet with added shards, one more listing of the matches at each start of an agent.

@@ -1,9 +1,8 @@
 //! Second spares use only the room that nothing else needs.
 
+use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
-use std::{fs, thread};
 
 use rustix::process::Signal;
 use understudy_testing::{enter_network_namespace, expect_success, wait_until};
@@ -133,12 +132,13 @@ fn only_a_second_spare_has_the_highest_oom_score() {
     wait_until(|| read_score().as_deref() == Some("500\n"), TIMEOUT);
 }
 
-/// Returns a cluster in which host-4 has a disk of 200 MiB.
+/// Returns a cluster in which host-4 has a disk of 200 MiB, and logs the transfers that it refuses.
 fn start_with_small_disk() -> TestCluster {
     let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
     kill_hosts(&cluster, &["host-4"]);
     mount_tmpfs(&cluster.get_path("cluster/hosts/host-4/state"), "200m");
-    cluster.restart_dead_agents();
+    let log_filter = "info,understudy_agent::transfer::receiver=debug";
+    expect_success(cluster.create_up_command().env("UNDERSTUDY_LOG", log_filter));
     cluster
 }
 
@@ -179,8 +179,17 @@ fn a_host_refuses_a_second_spare_whose_output_or_files_would_nearly_fill_its_dis
     start_with_three_hosts(&cluster, "output", &format!("--env PADDING_BYTES={}", 12 << 20));
     start_with_three_hosts(&cluster, "files", "--read maps");
     start_with_three_hosts(&cluster, "two", "");
-    // A refusal leaves no trace, and a primary repeats its attempt within this time.
-    thread::sleep(Duration::from_secs(8));
+    for name in ["output", "files"] {
+        let is_refused = || {
+            let log =
+                fs::read_to_string(cluster.get_path("cluster/hosts/host-4/agent.log")).unwrap();
+            log.lines().any(|line| {
+                line.contains("no room for a second spare")
+                    && line.contains(&format!("name={name:?}"))
+            })
+        };
+        wait_until(is_refused, TIMEOUT);
+    }
     wait_for_second_spares(&cluster, &["one", "two"]);
     let disk = rustix::fs::statvfs(cluster.get_path("cluster/hosts/host-4/state")).unwrap();
     assert!(disk.f_bavail * disk.f_frsize >= 40 << 20);

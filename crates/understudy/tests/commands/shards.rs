@@ -2,19 +2,23 @@
 
 use std::fs;
 use std::io::Write;
+use std::process::Command;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use understudy_arbiter::ArbiterConfig;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_operator::AgentConfig;
 use understudy_operator::gateway::GatewayConfig;
 use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::records::MatchRecord;
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 use crate::api::create_curl_command;
+use crate::results::kill_hosts;
 use crate::support::*;
 
 const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
@@ -69,6 +73,43 @@ async fn a_running_cluster_adds_a_shard_whose_matches_fail_over_without_the_firs
     cluster.run_command(&format!("match remove {name}"));
     assert_eq!(list_names(), names[..names.len() - 1]);
     assert_ne!(cluster.start_match(name, "")["id"], record.descriptor.id.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_agent_lists_a_match_whose_pointer_shard_0_has_lost() {
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let start_etcd = || LocalEtcd::start_cluster(options.clone());
+    let (root, shard) = tokio::try_join!(start_etcd(), start_etcd()).unwrap();
+    let [root_url, shard_url] = [&root, &shard].map(|etcd| etcd.get_endpoints().remove(0));
+    let options = format!("--hosts 2 --failure-timeout 5s --etcd {root_url}");
+    let cluster = TestCluster::start_cluster(&options);
+    cluster.run_command(&format!("cluster add-shard {AGENT_CONFIG} --etcd {shard_url}"));
+    let arbiter = cluster.connect_arbiter().await;
+    let try_start_in_added_shard = async || {
+        cluster.start_match("one", "");
+        cluster.run_command("match stop one");
+        let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap().value;
+        if record.descriptor.arbiter_shard == 0 {
+            cluster.run_command("match remove one");
+        }
+        record.descriptor.arbiter_shard == 1
+    };
+    understudy_testing::wait_until_async(try_start_in_added_shard, 3 * TIMEOUT).await;
+
+    // A snapshot of shard 0 from before the start would lack the pointer.
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    let config = AgentConfig::load_file(cluster.get_path("cluster/hosts/host-1/agent.toml"));
+    let ArbiterConfig::Etcd { key_prefix, .. } = config.unwrap().arbiter else { unreachable!() };
+    let key = format!("{key_prefix}matches/one");
+    let script = r#"curl -sSf -d "{\"key\":\"$(printf %s "$0" | base64 -w0)\"}" "$1""#;
+    let url = format!("{root_url}/v3/kv/deleterange");
+    expect_success(Command::new("sh").args(["-c", script, &key, &url]));
+    assert!(arbiter.get_record::<MatchRecord>("one").await.unwrap().is_none());
+
+    cluster.restart_dead_agents();
+    wait_until(|| cluster.list_items("match list").iter().any(|it| it["name"] == "one"), TIMEOUT);
+    cluster.run_command("match remove one");
+    cluster.start_match("one", "");
 }
 
 #[test]

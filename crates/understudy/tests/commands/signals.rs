@@ -11,7 +11,7 @@ use understudy_guests::build::compile_source;
 use understudy_operator::ApiClient;
 use understudy_operator::api::{SignalRequest, StopRequest};
 use understudy_operator::client::transport::{ApiRequest, Transport};
-use understudy_testing::wait_until;
+use understudy_testing::{expect_success, wait_until};
 
 use crate::api::load_admin_config;
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
@@ -94,6 +94,35 @@ fn stops_a_match_that_has_no_host_for_its_repair() {
         let greeting = std::fs::read(cluster.get_path("files/home/match/saves/greeting.txt"));
         assert_eq!(greeting.unwrap(), b"saved");
     }
+}
+
+#[test]
+fn a_stop_within_a_step_keeps_the_files_after_the_death_of_the_backup() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    // The sleep ends the step of the signal, so that `match signal` returns.
+    let script = "import pathlib, signal, socket, time
+pathlib.Path('save.txt').write_text('saved')
+def run_loop(*_):
+    time.sleep(1)
+    while True: pass
+signal.signal(signal.SIGUSR1, run_loop)
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(('', 7000))
+server.recv(1)";
+    let options = "--primary-host host-1 --backup-host host-2 --spare pages --hang-timeout 20s";
+    let arguments = format!("match start --name one --udp 7000 {options} -- /usr/bin/python3 -c");
+    expect_success(cluster.create_command(&arguments).arg(script));
+    let process_id = cluster.list_items("host replicas host-1")[0]["process_id"].as_i64().unwrap();
+    let process = procfs::process::Process::new(process_id as i32).unwrap();
+    cluster.run_command(&format!("match signal one {}", Signal::USR1.as_raw()));
+    let expected_ticks = process.stat().unwrap().utime + procfs::ticks_per_second() / 4;
+    wait_until(|| process.stat().unwrap().utime >= expected_ticks, TIMEOUT);
+
+    cluster.signal_host("host-2", Signal::KILL);
+    let summary = cluster.read_json("match stop one --timeout 5s");
+    assert!(summary["exit_status"]["aborted"].is_string(), "{summary}");
+    cluster.run_command("match files one --output-dir files");
+    assert_eq!(std::fs::read(cluster.get_path("files/home/match/save.txt")).unwrap(), b"saved");
 }
 
 #[test]

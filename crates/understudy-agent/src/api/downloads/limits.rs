@@ -121,6 +121,16 @@ mod tests {
 
         tokio::time::sleep(CLIENT_TIMEOUT).await;
         assert_eq!(read_body(start_download(1).await.unwrap()).await.unwrap(), "firstsecond");
-        read_body(stalled_bodies.remove(0)).await.unwrap_err();
+        for body in stalled_bodies {
+            read_body(body).await.unwrap_err();
+        }
+
+        // The limit of the agent is separate for forwarded requests too.
+        let mut permits = Vec::new();
+        for match_id in (0..MAX_DOWNLOAD_COUNT as u64).map(MatchId) {
+            permits.push(DownloadPermit::acquire_permit("host-1", match_id, false).await.unwrap());
+        }
+        assert!(start_download(1).await.unwrap_err().has_code(ErrorCode::HostUnavailable));
+        assert!(DownloadPermit::acquire_permit("host-1", MatchId(1), true).await.is_ok());
     }
 }
