@@ -40,6 +40,8 @@ pub struct StepStatus {
     pub memory_digest_cursor: u64,
     /// Whether a thread was preempted at a point that another replica cannot reproduce.
     pub was_preempted: bool,
+    /// Whether the runtime has ended the step before all threads had blocked.
+    pub was_interrupted: bool,
     /// How the process ended. Later records are accepted and produce no output.
     pub exit_status: Option<ExitStatus>,
     /// The CPU time of the step on this host.

@@ -245,6 +245,8 @@ pub struct Acknowledgement {
     pub has_competing_leader: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
+    /// Whether the runtime has ended `executed_step` before all threads had blocked.
+    pub was_interrupted: bool,
     /// Whether the program of the follower has ended.
     pub has_exited: bool,
     /// Whether the follower has accepted [`FollowerRole::Candidate`] from this leader, or is its backup.

@@ -40,6 +40,13 @@ pub struct Executor<'a> {
     pub was_preempted: bool,
 }
 
+/// Why no further thread runs in a step. The fields are those of [`StepStatus`].
+enum RunEnd {
+    Exited,
+    Interrupted { next_timer: Option<GuestTime> },
+    Blocked { next_timer: Option<GuestTime>, wakes_on_input: bool },
+}
+
 impl<'a> Executor<'a> {
     pub fn new(
         kernel: Option<&'a mut Kernel>,
@@ -108,7 +115,15 @@ impl<'a> Executor<'a> {
             self.memory.set_input_allowance(input_bytes);
             self.begin_computation();
             self.load_first_program();
-            (status.next_timer, status.wakes_on_input) = self.run_threads();
+            match self.run_threads() {
+                RunEnd::Exited => {}
+                RunEnd::Interrupted { next_timer } => {
+                    (status.next_timer, status.was_interrupted) = (next_timer, true)
+                }
+                RunEnd::Blocked { next_timer, wakes_on_input } => {
+                    (status.next_timer, status.wakes_on_input) = (next_timer, wakes_on_input)
+                }
+            }
             self.close_guards();
             self.memory.free_retained_pages();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
@@ -129,12 +144,14 @@ impl<'a> Executor<'a> {
         }
     }
 
-    /// Returns the next timer, and whether an input could wake a thread before it.
-    fn run_threads(&mut self) -> (Option<GuestTime>, bool) {
+    fn run_threads(&mut self) -> RunEnd {
         let initial_output_bytes = self.outputs.len();
         loop {
-            if self.task.exit_status.is_some() || self.task.start_up.is_sample_requested {
-                return (None, false);
+            if self.task.exit_status.is_some() {
+                return RunEnd::Exited;
+            }
+            if self.task.start_up.is_sample_requested {
+                return RunEnd::Interrupted { next_timer: None };
             }
             let now = self.task.clock.get_time();
             // With a timer at the current time, the clocks stand still until the next step.
@@ -143,13 +160,13 @@ impl<'a> Executor<'a> {
                 || self.task.computation.is_sample_requested()
                 || self.outputs.len() - initial_output_bytes >= MAX_OUTPUT_BYTES
             {
-                return (Some(now), false);
+                return RunEnd::Interrupted { next_timer: Some(now) };
             }
             let next_timer = self.wake_threads();
             if self.task.threads.can_progress() {
                 if self.is_too_far_ahead(now) {
                     self.task.is_waiting_for_real_time = true;
-                    return (Some(now), false);
+                    return RunEnd::Interrupted { next_timer: Some(now) };
                 }
                 self.run_current_thread();
                 continue;
@@ -163,7 +180,7 @@ impl<'a> Executor<'a> {
             }
             let wakes_on_input = self.get_kernel().wakes_on_input();
             if next_timer.is_some() || wakes_on_input || !self.task.threads.has_runnable_thread() {
-                return (next_timer, wakes_on_input);
+                return RunEnd::Blocked { next_timer, wakes_on_input };
             }
             self.abort_process(
                 "the program hung: a thread spins, and no other can ever run".into(),

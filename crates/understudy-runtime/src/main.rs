@@ -40,16 +40,23 @@ use crate::snapshot::Replica;
 /// The capacity that the output buffer keeps after a large step.
 const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
 
+/// An interrupted step with this much CPU time is announced at once. The next is probably as long, and a
+/// drift vote would wait for all of them.
+const LONG_STEP_NANOSECONDS: u64 = 50_000_000;
+
 /// The agent must read an output before its timer, and at once if the process cannot continue.
 fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
     let needs_agent = status.file_request.is_some()
         || status.exit_status.is_some()
         || status.was_preempted
         || status.wants_clock_sample;
+    let is_long =
+        status.was_interrupted && status.measurement.cpu_nanoseconds >= LONG_STEP_NANOSECONDS;
 
     Urgency {
-        has_effects: SequenceDecoder::new(outputs)
-            .any(|output| !matches!(output, Ok(Output::InputsConsumed { .. }))),
+        has_effects: is_long
+            || SequenceDecoder::new(outputs)
+                .any(|output| !matches!(output, Ok(Output::InputsConsumed { .. }))),
         deadline: match needs_agent {
             true => GuestTime(0),
             false => status.next_timer.unwrap_or(GuestTime(u64::MAX)),

@@ -151,6 +151,26 @@ fn a_replay_knows_of_a_preemption_that_only_the_recorded_run_had() {
 }
 
 #[test]
+fn a_step_counts_as_interrupted_only_if_a_thread_has_not_blocked() {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, expects_interruption) in [("counting_spin", true), ("wall_sleep", false)] {
+        let program = compile_program(directory.path(), name, &[]);
+        let (_, runner) = run_program(&program, RunnerOptions::default());
+        let mut process = runner.get_launcher().spawn_process().unwrap();
+        let mut reader = RecordingReader::new(runner.get_recording()).unwrap();
+        let (mut output, mut timer_step_flags) = (Vec::new(), Vec::new());
+        while let Some(entry) = reader.read_entry().unwrap() {
+            process.steps.run_record(entry.record, &mut output).unwrap();
+            let status = StepOutput::decode_bytes(&output).unwrap().status;
+            if status.next_timer.is_some() && status.file_request.is_none() {
+                timer_step_flags.push(status.was_interrupted);
+            }
+        }
+        assert!(timer_step_flags.contains(&expects_interruption), "{name}: {timer_step_flags:?}");
+    }
+}
+
+#[test]
 fn an_endless_loop_ends_the_match_with_a_reason() {
     let directory = tempfile::tempdir().unwrap();
     let mut program = compile_program(directory.path(), "counting_spin", &["alone"]);

@@ -9,6 +9,7 @@ use crate::arbiter::Call;
 use crate::checker::ImpairedPaths;
 use crate::host::Disk;
 use crate::network::{Node, Rule, Selector, get_address_index};
+use crate::program::Computation;
 use crate::program::TERMINATION_SIGNAL;
 use crate::scenario::{
     Direction, Fault, Impairment, PlannedFault, Remote, SpareDamage, Stage, Target, Trigger,
@@ -200,6 +201,15 @@ impl World {
             (Fault::DamageSlowTick { is_fatal }, Some(slot)) => {
                 let program = &mut self.slots[slot].process.program;
                 (program.skips_slow_tick, program.crashes_in_slow_tick) = (true, is_fatal);
+                is_lasting = false;
+            }
+            (Fault::ProlongTick { step_count, step_duration, is_preempted }, Some(slot)) => {
+                // A spare lags, and must begin at the same tick as the members.
+                let slots = self.matches[match_index].slots.iter();
+                let preceding_tick =
+                    slots.map(|it| self.slots[*it].process.program.tick).fold(0, u32::max);
+                self.slots[slot].process.program.computation =
+                    Computation { preceding_tick, step_count, step_duration, is_preempted };
                 is_lasting = false;
             }
             (Fault::PersistentDrift, _) => {

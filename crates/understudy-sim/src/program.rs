@@ -99,6 +99,15 @@ pub(crate) struct StepContext<'a> {
     pub has_content: &'a dyn Fn(ContentHash) -> bool,
 }
 
+/// The remainder of a [`crate::scenario::Fault::ProlongTick`]. Each step of it takes the timer of a tick.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Computation {
+    pub preceding_tick: u32,
+    pub step_count: u32,
+    pub step_duration: Time,
+    pub is_preempted: bool,
+}
+
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Program {
     pub step: Step,
@@ -112,7 +121,10 @@ pub(crate) struct Program {
     pub is_crashing: bool,
     pub skips_slow_tick: bool,
     pub crashes_in_slow_tick: bool,
-    tick: u32,
+    pub computation: Computation,
+    /// Whether `computation` has begun, and its tick has not run.
+    is_computing: bool,
+    pub tick: u32,
     next_tick_at: Option<GuestTime>,
     is_listening: bool,
     pub exit_status: Option<ExitStatus>,
@@ -127,12 +139,19 @@ impl Program {
         self.state_hash ^= self.noise_hash;
     }
 
-    /// Returns the CPU time of `encoded_record`, if it is the slow tick.
+    /// Returns the CPU time of `encoded_record`, if it is the slow tick or a part of `computation`.
     pub fn get_slow_duration(&self, encoded_record: &[u8], plan: &MatchPlan) -> Option<Time> {
-        let (_, duration) =
-            plan.slow_tick.filter(|(tick, _)| *tick == self.tick + 1 && !self.skips_slow_tick)?;
+        let duration = match plan.slow_tick {
+            _ if self.has_pending_computation() => self.computation.step_duration,
+            Some((tick, duration)) if tick == self.tick + 1 && !self.skips_slow_tick => duration,
+            _ => return None,
+        };
         (Some(Record::decode_bytes(encoded_record).ok()?.header.time) == self.next_tick_at)
             .then_some(duration)
+    }
+
+    fn has_pending_computation(&self) -> bool {
+        self.computation.step_count > 0 && self.tick >= self.computation.preceding_tick
     }
 
     pub fn is_ticking(&self) -> bool {
@@ -184,10 +203,19 @@ impl Program {
                 encode_into(&Output::Listening(PORT), &mut outputs);
             }
             let is_tick = self.next_tick_at == Some(header.time);
-            if is_tick {
+            if is_tick && self.has_pending_computation() {
+                self.is_computing = true;
+                self.computation.step_count -= 1;
+                self.next_tick_at = Some(GuestTime(header.time.0 + plan.tick_interval));
+                status.was_preempted = self.computation.is_preempted;
+            } else if is_tick {
+                self.is_computing = false;
                 self.run_tick(header.time, context, &mut status, &mut outputs);
             }
-            self.serve_players(is_tick, context, &mut outputs)?;
+            status.was_interrupted = self.is_computing;
+            if !self.is_computing {
+                self.serve_players(is_tick, context, &mut outputs)?;
+            }
         }
         if self.exit_status.is_some() {
             self.next_tick_at = None;

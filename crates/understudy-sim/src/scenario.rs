@@ -316,6 +316,15 @@ pub enum Fault {
         /// Whether that result is SIGSEGV.
         is_fatal: bool,
     },
+    /// The next tick starts with a computation in this process only, which the runtime interrupts.
+    ProlongTick {
+        /// The number of interrupted steps.
+        step_count: u32,
+        /// The CPU time of each.
+        step_duration: Time,
+        /// Whether each ends with a preemption.
+        is_preempted: bool,
+    },
     /// Every tick of the match differs between its processes.
     PersistentDrift,
     /// Links to the host carry nothing, while its datagrams pass.

@@ -280,8 +280,8 @@ impl World {
         }
         // As a real process does, it announces a step without outputs only with a later one.
         let process = &mut self.slots[slot].process;
-        let is_silent =
-            StepOutput::decode_bytes(&output).is_ok_and(|it| it.encoded_outputs.is_empty());
+        let is_silent = StepOutput::decode_bytes(&output)
+            .is_ok_and(|it| it.encoded_outputs.is_empty() && !it.status.was_interrupted);
         if is_silent && !process.records.is_empty() {
             process.unannounced_outputs.push(output.clone());
         } else if result.is_ok() {

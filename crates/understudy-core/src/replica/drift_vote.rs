@@ -9,10 +9,12 @@
 //! failover has just replaced counts as such a spare; see [`former_members`].
 //!
 //! A timeout makes the state of the primary permanent, so it runs only while it could end a freeze.
+//! A primary that may be in an endless loop does not win by it; see [`overruns`].
 
 mod former_members;
 mod long_steps;
 mod older_spares;
+mod overruns;
 mod voters;
 
 use std::task::Poll;
@@ -27,6 +29,7 @@ use understudy_protocol::time::HostTime;
 pub(super) use self::former_members::FormerMember;
 pub(super) use self::long_steps::PrimaryLag;
 pub(super) use self::older_spares::SpareDispute;
+pub(super) use self::overruns::OverrunDetector;
 pub(super) use self::voters::MemberComparison;
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -71,6 +74,10 @@ pub(super) struct DriftVote {
     is_repeated: bool,
     /// Whether only a former member, and no spare, could still confirm the backup.
     is_awaiting_former_member: bool,
+    /// Whether a spare has had another result than the backup.
+    is_backup_contradicted: bool,
+    /// Whether the wait for the spares has ended, and none has confirmed the backup.
+    is_unconfirmed: bool,
     /// Whether a migration has changed `verdict`. That happens once.
     has_offered_hand_over: bool,
     /// The choice among the spares that have the result of the backup.
@@ -111,6 +118,10 @@ impl Difference {
         backup: &Acknowledgement,
         spare: &Acknowledgement,
     ) -> Option<bool> {
+        // A preempted step may have had no output yet, and so an equal digest.
+        if spare.was_preempted {
+            return Some(false);
+        }
         // Memory digests are chained, so a later one replaces one that the spare has passed.
         if let (Self::Memory(step, _), Some(latest)) = (*self, backup.memory_digest)
             && spare.memory_digest.is_some_and(|(spare_step, _)| spare_step > step)
@@ -192,8 +203,9 @@ impl Replica {
         }
     }
 
-    /// Compares each spare that can vote with the backup at `difference`.
-    fn count_votes(&self, backup: &Acknowledgement, difference: &mut Difference) -> Tally {
+    /// Compares each spare that can vote with the backup at the difference of `vote`.
+    fn count_votes(&self, backup: &Acknowledgement, vote: &mut DriftVote) -> Tally {
+        let difference = &mut vote.difference;
         let (mut primary_step, mut has_third_result) = (Step(u64::MAX), false);
         // The least independence steps of the unanswered spares that are responsive, and of the others.
         let (mut responsive_step, mut silent_step) = (Step(u64::MAX), Step(u64::MAX));
@@ -216,6 +228,7 @@ impl Replica {
                 None => silent_step = silent_step.min(step),
             }
         }
+        vote.is_backup_contradicted |= has_third_result || primary_step < Step(u64::MAX);
         // Three different results show a program that is not deterministic, which a silent spare cannot decide.
         if responsive_step < primary_step || (silent_step < primary_step && !has_third_result) {
             Tally::Incomplete
@@ -264,8 +277,8 @@ impl Replica {
             vote.timer = None;
             return Verdict::Pending;
         };
-        let tally = next_agent
-            .map_or_else(|| self.count_votes(backup, &mut vote.difference), Tally::BackupConfirmed);
+        let tally =
+            next_agent.map_or_else(|| self.count_votes(backup, vote), Tally::BackupConfirmed);
         let status = &self.execution.metadata.status;
         // A fault of one host is likelier to crash a program than to save it, so that needs no spare.
         let has_crashed =
@@ -279,8 +292,13 @@ impl Replica {
             }
             _ if has_crashed => Verdict::Pending,
             Tally::BackupConfirmed(_) => Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT),
-            Tally::Incomplete | Tally::AwaitingFormerMember => Verdict::Pending,
-            Tally::BackupNotConfirmed => Verdict::BackupDrifted,
+            Tally::Incomplete | Tally::AwaitingFormerMember if !vote.is_unconfirmed => {
+                Verdict::Pending
+            }
+            _ => {
+                vote.is_unconfirmed = true;
+                self.decide_unconfirmed_vote(context, vote)
+            }
         };
         vote.is_awaiting_former_member = matches!(tally, Tally::AwaitingFormerMember);
         if let Tally::BackupConfirmed(agent) = tally {
@@ -298,9 +316,11 @@ impl Replica {
         self.confirm_new_copies(context.now);
         self.compare_members(context.now);
         self.update_former_members(context.now);
+        self.detect_overrun(context.now);
+        let is_preemption_disputed = self.is_preemption_disputed();
         let RoleState::Primary(state) = &mut self.role else { return };
         let Some(backup) = state.progress.get_acknowledgement() else { return };
-        let has_output_drift = state.progress.drift_step.is_some();
+        let has_output_drift = state.progress.drift_step.is_some() || is_preemption_disputed;
         let difference = match state.progress.memory_drift_step.and(backup.memory_digest) {
             _ if has_output_drift => Difference::Output(backup.executed_step, backup.digest),
             Some((step, digest)) => Difference::Memory(step, digest),
@@ -316,12 +336,14 @@ impl Replica {
                     timer: None,
                     is_repeated,
                     is_awaiting_former_member: false,
+                    is_backup_contradicted: false,
+                    is_unconfirmed: false,
                     has_offered_hand_over: false,
                     preference: RackPreference::default(),
                 })
             });
         // After a preemption the replicas differ without a fault.
-        if self.preempted_step.is_some() || backup.was_preempted {
+        if (self.preempted_step.is_some() && !is_preemption_disputed) || backup.was_preempted {
             vote.verdict = Verdict::BackupDrifted;
         }
         if vote.verdict == Verdict::Pending {
@@ -330,7 +352,12 @@ impl Replica {
         }
         self.offer_hand_over(context, &mut vote);
         if self.has_vote_expired(context, &mut vote) {
-            vote.verdict = Verdict::BackupDrifted;
+            vote.is_unconfirmed = true;
+            vote.verdict = match vote.verdict {
+                Verdict::Pending => self.decide_unconfirmed_vote(context, &vote),
+                _ => Verdict::BackupDrifted,
+            };
+            vote.timer.take_if(|_| vote.verdict != Verdict::Pending);
         }
         if let RoleState::Primary(state) = &mut self.role {
             state.drift_vote = Some(vote);
@@ -402,10 +429,13 @@ impl Replica {
             }
             Verdict::Pending => (FIRST_DRIFT_VOTE_TIMEOUT, context.now),
             Verdict::PrimaryDrifted(mut timeout) => {
-                // The backup and its spare then lack only a path to each other or to the arbiter.
+                // The backup then finishes a computation, copies its state, or lacks only a path to its spare or the arbiter.
                 if !vote.is_repeated
-                    && state.progress.get_acknowledgement().is_some_and(|it| !it.is_blocked)
-                    && self.list_voters().any(Spare::is_responsive)
+                    && let Some(backup) =
+                        state.progress.get_acknowledgement().filter(|it| !it.is_blocked)
+                    && (backup.was_interrupted
+                        || (vote.is_unconfirmed && !vote.has_offered_hand_over)
+                        || self.list_voters().any(Spare::is_responsive))
                 {
                     timeout = timeout.max(FIRST_DRIFT_VOTE_TIMEOUT);
                 }
@@ -413,7 +443,10 @@ impl Replica {
             }
             Verdict::BackupDrifted => return false,
         };
-        if state.progress.drift_step.is_none() && state.backup.sealed_at.is_none() {
+        if state.progress.drift_step.is_none()
+            && state.backup.sealed_at.is_none()
+            && !self.is_preemption_disputed()
+        {
             return false;
         }
         let last_step = match (vote.verdict, vote.difference) {

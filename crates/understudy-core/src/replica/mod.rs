@@ -358,6 +358,8 @@ impl Replica {
             replay.was_preempted |= status.was_preempted;
             return;
         }
+        self.record_step_end(&summary);
+        let status = &self.execution.metadata.status;
         if status.was_preempted {
             self.preempted_step = Some(status.step);
         }

@@ -13,6 +13,7 @@ use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
+use super::drift_vote::OverrunDetector;
 use super::environment::{Action, Environment};
 use super::failure::{BACKUP_LAG_EVIDENCE, LAG_EVIDENCE, ReplacementReason};
 use super::follower::FollowerProgress;
@@ -593,6 +594,7 @@ impl Replica {
                 _ => HostTime(0),
             },
             overdue_step: timeline.overdue_step,
+            overrun_detector: OverrunDetector::default(),
             undelivered_step: timeline.undelivered_step,
             computing_at: now,
             predecessor: match &self.role {

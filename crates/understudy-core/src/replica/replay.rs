@@ -220,6 +220,7 @@ impl Replica {
                         || (is_step_overdue && context.environment.is_process_blocked()),
                     has_competing_leader: claimant_count > usize::from(upstream.is_reconfiguring),
                     was_preempted: replay.was_preempted,
+                    was_interrupted: execution.metadata.status.was_interrupted,
                     has_exited: execution.metadata.status.exit_status.is_some(),
                     is_candidate,
                     configuration_version: version,

@@ -9,7 +9,7 @@ use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
 use super::candidacy::Candidacy;
-use super::drift_vote::{DriftVote, FormerMember};
+use super::drift_vote::{DriftVote, FormerMember, OverrunDetector};
 use super::follower::FollowerProgress;
 use super::preview::Preview;
 use super::replay::Replay;
@@ -53,6 +53,7 @@ pub(super) struct PrimaryState {
     pub drift_repeats_until: HostTime,
     /// A step up to which the previous backup or a spare has computed for long.
     pub overdue_step: Option<Step>,
+    pub overrun_detector: OverrunDetector,
     /// The last step of the previous backup, if that answered and did not receive the log.
     pub undelivered_step: Option<Step>,
     /// When the local process was last not blocked.

@@ -351,10 +351,9 @@ impl Replica {
             || self.is_fenced()
             || (self.role.get_backup_progress())
                 .is_some_and(|backup| backup.count_missing_bytes(&self.log) >= MAX_HELD_BYTES)
-            || self
-                .execution
-                .find_oldest_held_step()
-                .is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
+            || self.execution.find_oldest_held_step().is_some_and(|held| {
+                now - held.finished_at >= MAX_HOLD_TIME && !self.should_continue_overrun()
+            })
     }
 
     fn find_trigger<E: Environment>(

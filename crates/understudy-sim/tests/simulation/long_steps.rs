@@ -1,11 +1,13 @@
 //! Damage that makes one member finish a long step early.
 
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
-use understudy_sim::scenario::{Fault, SpareMode, Stage, Target};
+use understudy_sim::scenario::{Fault, PlannedFault, SpareMode, Stage, Target};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{START, aim_fault, plan_fault};
 use crate::variants::{assert_freeze, assert_reconfigurations, run_variants};
+
+const DAMAGE_TIME: u64 = START + 3_000;
 
 const WITH_REPLAYING_SPARE: [(usize, SpareMode); 3] =
     [(3, SpareMode::Auto), (4, SpareMode::Replay), (5, SpareMode::Auto)];
@@ -109,7 +111,7 @@ fn spare_that_was_stopped_confirms_the_backup_of_a_spinning_primary() {
     assert_freeze(&outcomes, 1_200);
 }
 
-/// A real process that loops is preempted after 1 s, and its state then replaces that of the backup.
+/// The open part of YL6. The crash looks like a pause, after which the spare could contradict the backup.
 #[test]
 #[should_panic(expected = "YL6")]
 fn primary_that_spins_is_replaced_within_1_s_after_the_crash_of_its_spare() {
@@ -119,5 +121,72 @@ fn primary_that_spins_is_replaced_within_1_s_after_the_crash_of_its_spare() {
     ];
     for outcome in run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay) {
         assert!(outcome.longest_gap < 1_000 * MILLISECOND, "YL6: {outcome:?}");
+    }
+}
+
+/// Runs `spare_faults` on three hosts. Then damages one member, and prolongs a tick on `computing_targets`.
+#[track_caller]
+fn assert_intact_member_wins(
+    spare_faults: &[PlannedFault],
+    damaged_target: Target,
+    computing_targets: &[Target],
+    (step_count, step_milliseconds, is_preempted): (u32, u64, bool),
+) {
+    let step_duration = step_milliseconds * MILLISECOND;
+    let computation = Fault::ProlongTick { step_count, step_duration, is_preempted };
+    let mut faults = spare_faults.to_vec();
+    faults.push(plan_fault(DAMAGE_TIME, damaged_target, Fault::Drift, 0));
+    faults.extend(computing_targets.iter().map(|it| plan_fault(DAMAGE_TIME, *it, computation, 0)));
+    // The run then continues until the vote has ended.
+    faults.push(plan_fault(DAMAGE_TIME + 20_000, Primary, Fault::StallTransfers, 0));
+    let spare_mode = if spare_faults.is_empty() { SpareMode::Pages } else { SpareMode::Replay };
+    let outcomes = run_variants(3, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        plan.wakes_on_input = plan.spare_mode == SpareMode::Pages;
+        plan.spare_mode = spare_mode;
+    });
+    let index = outcomes.iter().position(|it| it.is_primary_damaged);
+    assert_eq!(index, None, "the damaged state has won: {faults:?}");
+}
+
+#[test]
+fn interrupted_loop_of_the_primary_does_not_overwrite_the_backup() {
+    let crash = plan_fault(START, Spare, Fault::Crash, 0);
+    let pause = plan_fault(DAMAGE_TIME - 100, Spare, Fault::Pause, 2_600);
+    for spare_faults in [&[crash][..], &[pause], &[]] {
+        for computation in [(40, 1_000, false), (40, 1_000, true), (1_200, 30, false)] {
+            assert_intact_member_wins(spare_faults, Primary, &[Primary], computation);
+        }
+    }
+}
+
+#[test]
+fn backup_that_skips_an_interrupted_computation_loses_once_that_ends() {
+    let crash = plan_fault(START, Spare, Fault::Crash, 0);
+    assert_intact_member_wins(&[crash], Backup, &[Primary], (5, 1_000, false));
+    assert_intact_member_wins(&[], Backup, &[Primary], (150, 30, false));
+}
+
+#[test]
+fn backup_that_skips_an_interrupted_computation_is_outvoted() {
+    for pause_milliseconds in [0, 2_600, 8_000] {
+        let pause = plan_fault(DAMAGE_TIME + 1, Spare, Fault::Pause, pause_milliseconds);
+        for computation in [
+            (3, 1_000, false),
+            (18, 1_000, false),
+            (3, 1_000, true),
+            (1, 1_000, true),
+            (600, 30, false),
+        ] {
+            assert_intact_member_wins(&[pause], Backup, &[Primary, Spare], computation);
+        }
+    }
+}
+
+#[test]
+fn primary_that_skips_an_interrupted_computation_is_outvoted() {
+    let empty_pause = plan_fault(START, Spare, Fault::Pause, 0);
+    for computation in [(2, 1_000, false), (8, 1_000, false), (100, 30, false)] {
+        assert_intact_member_wins(&[empty_pause], Primary, &[Backup, Spare], computation);
     }
 }

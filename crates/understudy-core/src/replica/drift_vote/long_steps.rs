@@ -7,6 +7,7 @@ use understudy_protocol::ids::Step;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::HostTime;
 
+use super::{Difference, Verdict};
 use crate::replica::Replica;
 use crate::replica::advance_context::AdvanceContext;
 use crate::replica::role::RoleState;
@@ -55,11 +56,25 @@ impl Replica {
         Some((backup.computing_at + STALL_TIMEOUT).clamp(deadline, last_deadline))
     }
 
+    /// Returns whether a third replica has shown that the backup is damaged. Its step times are then no evidence,
+    /// even once the repair has left no replaying spare.
+    fn is_backup_outvoted(&self) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        (self.preempted_step.is_some() && self.preempted_step <= state.overdue_step)
+            || self.get_drift_vote().is_some_and(|vote| {
+                matches!(vote.difference, Difference::Output(..))
+                    && vote.verdict == Verdict::BackupDrifted
+                    && vote.is_backup_contradicted
+                    && !vote.is_repeated
+            })
+    }
+
     /// Returns how the local process lags behind the backup, if it does.
     pub(in crate::replica) fn measure_primary_lag<E>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) -> Option<PrimaryLag> {
+        let is_backup_outvoted = self.is_backup_outvoted();
         let RoleState::Primary(state) = &mut self.role else { return None };
         if !self.execution.is_blocked {
             state.computing_at = context.now;
@@ -84,15 +99,16 @@ impl Replica {
         {
             state.overdue_step = Some(answer.executed_step);
         }
-        let is_confirmed = Some(executed_step) < state.overdue_step;
+        let is_confirmed = is_backup_outvoted || Some(executed_step) < state.overdue_step;
         let last_deadline =
             deadline + allowance + get_computation_timeout(answer.has_exited, is_confirmed);
         if context.is_due(blocked_deadline.min(last_deadline)) {
             return Some(PrimaryLag::Stalled);
         }
-        if !context.is_due(deadline + allowance) {
+        if is_backup_outvoted || !context.is_due(deadline + allowance) {
             return None;
         }
+        state.overrun_detector.lagging_step = answer.executed_step;
         // No third replica can show how long the step is, and a loop or a lack of CPU here is the likelier cause.
         let should_wait = answer.has_exited || self.spares.spares.iter().any(Spare::is_replaying);
         Some(if should_wait { PrimaryLag::Computing } else { PrimaryLag::Stalled })
