@@ -22,6 +22,7 @@ pub mod membership;
 mod memory_limits;
 mod metrics;
 mod node;
+mod process_watch;
 mod retention;
 pub mod service;
 mod shard;

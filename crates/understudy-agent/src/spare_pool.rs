@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use parking_lot::Mutex;
-use procfs::process::Process;
 use understudy_core::replica::TransferKind;
 use understudy_core::transfer::{IncomingTransfer, ProcessPool};
 use understudy_protocol::files::ContentReference;
@@ -15,20 +14,9 @@ use understudy_supervisor::{MatchProcess, SnapshotPort};
 
 use crate::clock::read_host_time;
 use crate::load::{Reservation, Usage};
-
-/// The interval at which a process that has not answered a call is examined. Timeouts count these
-/// examinations, so a pause of the whole host counts as one.
-const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(40);
-
-/// The number of consecutive examinations that must find a process stopped before it is dropped.
-const MAX_STOPPED_POLL_COUNT: u32 = 2;
+use crate::process_watch::{PROCESS_POLL_INTERVAL, ProcessWatch};
 
 const DISPLACEMENT_MESSAGE: &str = "another transfer has taken the process";
-
-/// Returns the scheduler state of a process, as in proc_pid_stat(5).
-pub(crate) fn read_process_state(process_id: u32) -> Option<char> {
-    Some(Process::new(process_id.cast_signed()).ok()?.stat().ok()?.state)
-}
 
 /// A match process with its share of the load.
 pub(crate) struct HostedProcess {
@@ -249,16 +237,17 @@ impl SpareWriter {
         }
     }
 
-    /// Returns once the process is stopped, or has had `timeout` to answer.
+    /// Returns once the process hangs, or has had `timeout` to answer.
     async fn watch_process(&self, timeout: Duration) -> anyhow::Error {
-        let mut stopped_count = 0;
+        let mut watch = ProcessWatch::default();
         for _ in 0..timeout.as_millis() / PROCESS_POLL_INTERVAL.as_millis() {
             tokio::time::sleep(PROCESS_POLL_INTERVAL).await;
             self.record_progress();
-            let is_stopped = matches!(read_process_state(self.process_id), Some('T' | 't'));
-            stopped_count = if is_stopped { stopped_count + 1 } else { 0 };
-            if stopped_count == MAX_STOPPED_POLL_COUNT {
-                return anyhow!("the spare process is stopped");
+            let is_waiting_for_agent = (self.access)
+                .visit_process(|pooled| pooled.hosted.process.steps.is_opening_content())
+                .unwrap_or(false);
+            if let Err(error) = watch.examine_process(self.process_id, is_waiting_for_agent) {
+                return error;
             }
         }
         anyhow!("the spare process did not answer within {timeout:?}")

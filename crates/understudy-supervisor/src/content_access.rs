@@ -38,11 +38,13 @@ pub(crate) struct ContentAccess {
     cache: Arc<ContentCache>,
     policy: ContentPolicy,
     grants: Mutex<Grants>,
+    /// Each running call of `open_content` holds a clone.
+    open_calls: Arc<()>,
 }
 
 impl ContentAccess {
     pub fn new(cache: Arc<ContentCache>, policy: ContentPolicy) -> Self {
-        Self { cache, policy, grants: Mutex::default() }
+        Self { cache, policy, grants: Mutex::default(), open_calls: Arc::default() }
     }
 
     pub fn grant_contents(&self, contents: &[ContentReference]) {
@@ -56,6 +58,10 @@ impl ContentAccess {
                 grants.trees.push(content.hash);
             }
         }
+    }
+
+    pub fn is_opening_content(&self) -> bool {
+        Arc::strong_count(&self.open_calls) > 1
     }
 
     pub fn set_importer(&self, importer: ContentImporter) {
@@ -74,6 +80,7 @@ impl ContentAccess {
 
     /// Opens the content with `hash`. A refusal does not depend on whether the cache holds it.
     pub fn open_content(&self, hash: &ContentHash) -> io::Result<StoredContent> {
+        let _call = self.open_calls.clone();
         let entry = self.find_entry(hash)?;
         let (importer, progress) = (self.lock_grants().importer.clone(), Progress::default());
         if !self.cache.verify_entry(&entry, Duration::MAX, &progress)?

@@ -64,6 +64,11 @@ impl StepChannel {
         self.content_access.grant_contents(contents);
     }
 
+    /// Returns whether the process waits for the agent to read, verify or import cached content.
+    pub fn is_opening_content(&self) -> bool {
+        self.content_access.is_opening_content()
+    }
+
     /// Calls `importer` whenever the process asks for content that the cache lacks.
     pub(crate) fn set_content_importer(&self, importer: ContentImporter) {
         self.content_access.set_importer(importer);

@@ -25,7 +25,7 @@ use crate::clock::read_wall_time;
 use crate::host::Host;
 use crate::match_store::QueueReservation;
 use crate::membership::Membership;
-use crate::spare_pool::read_process_state;
+use crate::process_watch::read_process_state;
 
 /// The sending side of the sockets of a shard.
 pub(super) struct Outbox {
