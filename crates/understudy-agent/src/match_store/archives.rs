@@ -16,13 +16,15 @@ use tokio::sync::{Notify, Semaphore, watch};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{MatchOutcome, MatchRecord};
-use understudy_supervisor::{ExportDelay, SnapshotPort};
+use understudy_supervisor::{ExportDelay, SnapshotError, SnapshotPort};
 
 use super::archive_files::{open_archive, store_archive};
 use super::segments::create_private_directory;
 use super::sync::sync_directory;
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
-use crate::disk::{FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation};
+use crate::disk::{
+    DiskTimeout, FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation,
+};
 
 const COPY_NAME: &str = "files.tar";
 const DIRECTORY_NAME: &str = "files";
@@ -40,12 +42,17 @@ const FINAL_STEP_TIMEOUT: Duration =
 /// The bound on the archives of running matches that are in memory. Further exports wait.
 static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(4);
 
+/// The delay before the second attempt of a final export. It doubles, since each may fill the disk again.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 const WRITE_PART_BYTES: usize = 1 << 20;
 
 /// What a host has of the final files of a match.
 pub(crate) enum StoredFiles {
     Archive(File),
     Directory(PathBuf),
+    /// The disk has refused the archive, so only this process has the files.
+    Process(SnapshotPort),
     /// With the reason, if an export has failed.
     Missing(Option<String>),
 }
@@ -69,6 +76,20 @@ fn format_archive_name(replica: ReplicaId) -> String {
     format!("files.{replica}.tar")
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the match process hangs")]
+struct ProcessHang;
+
+/// Returns whether `error`, which is from [`save_archive`], leaves the files readable in their process.
+fn is_disk_error(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(SnapshotError::Export(error)) => error.raw_os_error().is_some(),
+        Some(_) => false,
+        // After a timeout, the first attempt still occupies the process.
+        None => !error.is::<ProcessHang>() && !error.is::<DiskTimeout>(),
+    }
+}
+
 /// Runs `export` on a thread that may block forever, and fails once that calls its argument.
 async fn run_export<T: Send + 'static>(
     export: impl FnOnce(&(dyn Fn() + Sync)) -> anyhow::Result<T> + Send + 'static,
@@ -78,7 +99,7 @@ async fn run_export<T: Send + 'static>(
     tokio::select! {
         biased;
         result = start_file_operation(Arc::default(), move |_| export(&|| reporter.notify_one())) => result,
-        () = hang.notified() => bail!("the match process hangs"),
+        () = hang.notified() => bail!(ProcessHang),
     }
 }
 
@@ -123,6 +144,35 @@ async fn create_unnamed_file(directory: PathBuf) -> anyhow::Result<File> {
     .await
 }
 
+/// Makes one attempt to store the final files of `replica` in `directory`.
+async fn save_archive(
+    directory: &Path,
+    replica: ReplicaId,
+    snapshots: SnapshotPort,
+    mut is_exit_waiting: watch::Receiver<bool>,
+) -> anyhow::Result<()> {
+    let (output_directory, is_urgent) = (directory.to_owned(), is_exit_waiting.clone());
+    let mut export = pin!(run_export(move |report_hang| {
+        let started_at = Instant::now();
+        let report_delay = |delay| {
+            if delay == ExportDelay::Hang {
+                report_hang();
+            } else if *is_urgent.borrow() || started_at.elapsed() >= FINAL_STEP_TIMEOUT {
+                snapshots.abort_program();
+            }
+        };
+        store_archive(&output_directory, &format_archive_name(replica), |file| {
+            Ok(snapshots.export_archive(file, report_delay)?)
+        })
+    }));
+    tokio::select! {
+        result = &mut export => result,
+        true = async { is_exit_waiting.wait_for(|is_waiting| *is_waiting).await.is_ok() } => {
+            wait_while_disk_answers(directory, export).await.flatten()
+        }
+    }
+}
+
 impl MatchStore {
     /// While `is_waiting` is set, final exports wait for no long step and for no hung disk.
     pub fn set_exit_waiting(&self, is_waiting: bool) {
@@ -135,7 +185,8 @@ impl MatchStore {
     }
 
     /// Saves the files of `replica`, whose program or match is over. The export counts as running from
-    /// this call on, and until its archive can be read.
+    /// this call on, and until its files can be read. If the disk refuses them, they are read from the
+    /// process, and the export is repeated until it succeeds or `unsaved_files` discards the match.
     pub fn export_files(
         &self,
         match_id: MatchId,
@@ -145,28 +196,27 @@ impl MatchStore {
         self.exports.send_modify(|exports| exports.push(match_id));
         let guard = ExportGuard { exports: self.exports.clone(), match_id };
         let directory = self.get_directory(match_id);
-        let mut is_exit_waiting = self.is_exit_waiting.subscribe();
+        let is_exit_waiting = self.is_exit_waiting.subscribe();
+        let unsaved_files = self.unsaved_files.clone();
         async move {
-            let (output_directory, is_urgent) = (directory.clone(), is_exit_waiting.clone());
-            let mut export = pin!(run_export(move |report_hang| {
-                let started_at = Instant::now();
-                let report_delay = |delay| {
-                    if delay == ExportDelay::Hang {
-                        report_hang();
-                    } else if *is_urgent.borrow() || started_at.elapsed() >= FINAL_STEP_TIMEOUT {
-                        snapshots.abort_program();
-                    }
-                };
-                store_archive(&output_directory, &format_archive_name(replica), |file| {
-                    Ok(snapshots.export_archive(file, report_delay)?)
-                })
-            }));
-            let result = tokio::select! {
-                result = &mut export => result,
-                true = async { is_exit_waiting.wait_for(|is_waiting| *is_waiting).await.is_ok() } => {
-                    wait_while_disk_answers(&directory, export).await.flatten()
+            let attempt_export =
+                || save_archive(&directory, replica, snapshots.clone(), is_exit_waiting.clone());
+            let mut result = attempt_export().await;
+            let mut guard = Some(guard);
+            if let Some(error) = result.as_ref().err().filter(|error| is_disk_error(error)) {
+                tracing::warn!(%match_id, "the written files stay in the match process: {error:#}");
+                let registration =
+                    unsaved_files.register_process((match_id, replica), snapshots.clone());
+                drop(guard.take());
+                let mut delay = FIRST_RETRY_DELAY;
+                while result.as_ref().is_err_and(is_disk_error)
+                    && tokio::time::timeout(delay, registration.wait_until_discarded())
+                        .await
+                        .is_err()
+                {
+                    (result, delay) = (attempt_export().await, 2 * delay);
                 }
-            };
+            }
             if let Err(error) = result {
                 let reason = format!("{error:#}");
                 let write_reason = move |_: &_| fs::write(directory.join(ERROR_NAME), reason);
@@ -210,9 +260,12 @@ impl MatchStore {
 
     /// Returns once no final export of `match_id` runs. It fails if the disk is hung.
     pub async fn wait_for_export(&self, match_id: MatchId) -> anyhow::Result<()> {
-        let mut exports = self.exports.subscribe();
-        let end = async { drop(exports.wait_for(|exports| !exports.contains(&match_id)).await) };
+        let end = self.wait_for_export_without_timeout(match_id);
         wait_while_disk_answers(&self.get_directory(match_id), end).await
+    }
+
+    pub async fn wait_for_export_without_timeout(&self, match_id: MatchId) {
+        drop(self.exports.subscribe().wait_for(|exports| !exports.contains(&match_id)).await);
     }
 
     /// Returns the files of the end that `record` has, once a running export has finished. A directory of
@@ -229,6 +282,12 @@ impl MatchStore {
         let mut replicas = vec![record.backup.replica, record.primary.replica];
         replicas.retain(|replica| end.final_replica.is_none_or(|it| it == *replica));
         self.wait_for_export(match_id).await?;
+        if let Some(snapshots) = replicas
+            .iter()
+            .find_map(|replica| self.unsaved_files.find_process((match_id, *replica)))
+        {
+            return Ok(StoredFiles::Process(snapshots));
+        }
         let directory = self.get_directory(match_id);
         run_download_operation(move |progress| {
             let replica_names = replicas.into_iter().map(format_archive_name);
@@ -240,7 +299,9 @@ impl MatchStore {
             let path = directory.join(DIRECTORY_NAME);
             io::Result::Ok(match is_holder && path.try_exists()? {
                 true => StoredFiles::Directory(path),
-                false => StoredFiles::Missing(fs::read_to_string(directory.join(ERROR_NAME)).ok()),
+                false => StoredFiles::Missing(
+                    fs::read_to_string(directory.join(ERROR_NAME)).ok().filter(|it| !it.is_empty()),
+                ),
             })
         })
         .await
@@ -404,7 +465,7 @@ mod tests {
             reader
         });
         let error = export_through_memory(file, port, 4 << 20).await.unwrap_err();
-        assert!(error.is::<crate::disk::DiskTimeout>(), "{error}");
+        assert!(error.is::<DiskTimeout>(), "{error}");
         timeout(Duration::from_secs(60), request).await.unwrap().unwrap();
     }
 

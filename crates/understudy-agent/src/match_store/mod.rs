@@ -5,6 +5,7 @@ mod archives;
 mod checksums;
 mod segments;
 mod sync;
+mod unsaved_files;
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -24,6 +25,7 @@ use understudy_supervisor::Progress;
 pub(crate) use self::archives::StoredFiles;
 pub(crate) use self::segments::Segments;
 use self::segments::{create_private_directory, write_segment};
+use self::unsaved_files::UnsavedFiles;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, wait_with_progress};
 
 /// Identifies this run of the agent in file names. Only this run can trust what it has not synced.
@@ -92,6 +94,7 @@ pub(crate) struct MatchStore {
     writer: Arc<WriterState>,
     /// The match of each running final export.
     exports: watch::Sender<Vec<MatchId>>,
+    pub unsaved_files: UnsavedFiles,
     /// Whether the exit of the agent waits for the final exports.
     is_exit_waiting: watch::Sender<bool>,
     /// The time and the reason of recent failures to read final files: at most one for each match.
@@ -147,6 +150,7 @@ impl MatchStore {
             queue_space: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writer,
             exports: watch::Sender::default(),
+            unsaved_files: UnsavedFiles::default(),
             is_exit_waiting: watch::Sender::default(),
             read_failures: Mutex::default(),
             ended_records: Mutex::default(),

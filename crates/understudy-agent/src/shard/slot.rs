@@ -360,6 +360,8 @@ impl Slot {
     ) -> Option<Self> {
         let (descriptor, epoch) = (self.replica.get_descriptor().clone(), self.replica.get_epoch());
         tracing::info!(name = descriptor.name, %epoch, role = ?self.replica.get_role(), reason = completion.get_name(), "replica removed");
+        let has_reported_end = matches!(completion, Completion::MatchOver)
+            && self.replica.get_record().is_some_and(|record| record.end.is_some());
         match completion {
             Completion::StartFailed(failure) => {
                 if let Some(reply) = self.start_reply.take() {
@@ -397,9 +399,14 @@ impl Slot {
         }
         self.answer_start();
         if let Some(export) = self.export.take() {
-            let hosted = self.hosted.take();
+            let (hosted, unsaved_files) = (self.hosted.take(), host.store.unsaved_files.clone());
             host.runtime.spawn(async move {
-                let _ = tokio::time::timeout(FINAL_EXPORT_TIMEOUT, export).await;
+                let mut export = AbortOnDropHandle::new(export);
+                // The repair task discards unsaved files after a copy, or after the removal of the match.
+                while tokio::time::timeout(FINAL_EXPORT_TIMEOUT, &mut export).await.is_err()
+                    && has_reported_end
+                    && unsaved_files.contains_match(descriptor.id)
+                {}
                 drop(hosted);
             });
         }

@@ -65,6 +65,11 @@ fn assert_complete_results(cluster: &TestCluster) {
     assert_complete_output(&output);
     cluster.run_command("match recording one --output one.recording");
     assert!(cluster.run_command("replay one.recording").contains(&output));
+    assert_final_files(cluster);
+}
+
+#[track_caller]
+fn assert_final_files(cluster: &TestCluster) {
     cluster.run_command("match files one --output-dir files");
     assert_eq!(fs::read(cluster.get_path("files/home/match/result.txt")).unwrap(), b"finished");
     fs::remove_dir_all(cluster.get_path("files")).unwrap();
@@ -81,6 +86,42 @@ fn serves_the_copy_of_the_backup_while_the_disk_of_the_primary_fails() {
     assert!(cluster.run_command("replay live.recording").contains("\n100\n"));
     cluster.run_command("match stop one");
     assert_complete_results(&cluster);
+}
+
+#[test]
+fn final_files_outlast_a_fault_of_all_disks() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let [path, _] = ["host-1", "host-2"].map(|host| break_directory(&cluster, host));
+    cluster.run_command("match stop one");
+    assert_final_files(&cluster);
+    fs::remove_file(&path).unwrap();
+    let has_archive = || {
+        let mut entries = fs::read_dir(&path).into_iter().flatten();
+        entries.any(|entry| entry.unwrap().path().extension().is_some_and(|it| it == "tar"))
+    };
+    wait_until(has_archive, TIMEOUT);
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    cluster.restart_dead_agents();
+    assert_final_files(&cluster);
+}
+
+#[tokio::test]
+async fn other_hosts_copy_final_files_that_the_disk_of_a_member_refuses() {
+    for broken_hosts in [&["host-2"][..], &["host-1", "host-2"]] {
+        let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+        cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+        broken_hosts.iter().for_each(|host| drop(break_directory(&cluster, host)));
+        cluster.run_command("match stop one");
+        let arbiter = cluster.connect_arbiter().await;
+        let has_copy = async || {
+            let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
+            record.value.end.unwrap().copy_hosts == ["host-3"]
+        };
+        wait_until_async(has_copy, TIMEOUT).await;
+        kill_hosts(&cluster, &["host-1", "host-2"]);
+        assert_final_files(&cluster);
+    }
 }
 
 #[test]

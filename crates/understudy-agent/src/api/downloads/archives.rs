@@ -9,6 +9,7 @@ use std::sync::Arc;
 use axum::body::{Body, Bytes};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::io::DuplexStream;
 use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 use understudy_operator::api::{ErrorCode, MatchState};
@@ -51,6 +52,9 @@ pub(super) async fn open_local_archive(state: &ApiState, view: &MatchView) -> Ap
     let frames = match files.map_err(create_transient_error)? {
         StoredFiles::Archive(file) => stream_file(file),
         StoredFiles::Directory(path) => stream_directory(path),
+        StoredFiles::Process(snapshots) => {
+            stream_output(move |writer| Ok(snapshots.export_archive(writer, |_| {})?))
+        }
         StoredFiles::Missing(reason) => {
             // A paused member may return.
             let is_over = record.end.is_some();
@@ -87,18 +91,24 @@ fn stream_file(file: File) -> Frames {
     stream::try_unfold((file, 0), read_frame).boxed()
 }
 
-/// Holds a thread until the result is dropped.
 fn stream_directory(directory: PathBuf) -> Frames {
-    let (reader, writer) = tokio::io::duplex(FRAME_BYTES);
-    let writer = SyncIoBridge::new(writer);
-    let task = start_file_operation(Arc::default(), move |_| {
+    stream_output(move |writer| {
         // Dropping a builder writes to `writer`, which panics on an asynchronous thread.
         let mut builder = tar::Builder::new(writer);
         // The match chooses the targets of its links, which could be the keys of the agent.
         builder.follow_symlinks(false);
         builder.append_dir_all(".", &directory)?;
-        builder.finish()
-    });
+        Ok(builder.finish()?)
+    })
+}
+
+/// Holds a thread for `write_archive` until the result is dropped.
+fn stream_output(
+    write_archive: impl FnOnce(SyncIoBridge<DuplexStream>) -> anyhow::Result<()> + Send + 'static,
+) -> Frames {
+    let (reader, writer) = tokio::io::duplex(FRAME_BYTES);
+    let writer = SyncIoBridge::new(writer);
+    let task = start_file_operation(Arc::default(), move |_| write_archive(writer));
     let result = stream::once(task).map_ok(|()| Bytes::new());
     let frames = ReaderStream::with_capacity(reader, FRAME_BYTES).err_into().chain(result).boxed();
     let read_frame = |mut frames: Frames| async {

@@ -23,7 +23,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::chunks::wait_for_completion;
 use super::repairs::{
-    MAX_RETRY_INTERVAL, REPAIR_INTERVAL, fetch_host_copy, fetch_results, repair_ended_match,
+    MAX_RETRY_INTERVAL, REPAIR_INTERVAL, fetch_host_copy, fetch_results, has_files,
+    repair_ended_match,
 };
 use super::sources::list_holders;
 use super::verification::verify_host_copy;
@@ -91,7 +92,13 @@ pub(in crate::api) async fn copy_results(
     if let Some((from_host, lengths)) = query.from_host.as_ref().zip(stored_lengths) {
         fetch_host_copy(&state, &view, from_host, lengths).await?;
     }
-    fetch_results(&state, &view, query.from_host.as_ref()).await?;
+    let fetch_result = fetch_results(&state, &view, query.from_host.as_ref()).await;
+    // This may be the only stored copy of the files, so downloads must find it even if it lacks output.
+    if fetch_result.is_err()
+        && !matches!(has_files(&state, view.get_record(), false).await, Ok(true))
+    {
+        return fetch_result.map(|()| StatusCode::NO_CONTENT);
+    }
     let was_holder = list_holders(view.get_record()).any(|holder| *holder == state.host_name);
     while !list_holders(view.get_record()).any(|holder| *holder == state.host_name) {
         store.discard_directory(descriptor.id).await?;
@@ -113,7 +120,7 @@ pub(in crate::api) async fn copy_results(
         view = state.reread_match(&view).await?;
     }
     // A drain that has begun meanwhile may have listed the match before this host became a holder.
-    let result = refuse_during_drain(&state);
+    let result = fetch_result.and(refuse_during_drain(&state));
     // Another host may have been unavailable.
     if !was_holder {
         tokio::spawn(async move { repair_ended_match(&state, descriptor.id, &name).await });
@@ -362,13 +369,28 @@ impl ApiState {
         let is_only_source = [&record.primary, &record.backup].iter().any(|member| {
             Some(member.replica) == final_replica && member.host.name == self.host_name
         });
-        if !is_only_source {
-            return;
+        if is_only_source {
+            self.repeat_hand_over(record, 1).await;
         }
+    }
+
+    /// Copies the results of the ended match of `record` to other hosts, if the disk of this member has
+    /// refused its files. Their process then ends.
+    pub(super) async fn duplicate_unsaved_results(&self, record: &MatchRecord) {
+        let (store, id) = (self.node.get_store(), record.descriptor.id);
+        store.wait_for_export_without_timeout(id).await;
+        if store.unsaved_files.contains_match(id) {
+            self.repeat_hand_over(record, COPY_COUNT).await;
+            store.unsaved_files.discard_match(id);
+        }
+    }
+
+    /// Repeats [`Self::hand_over_match`] until it succeeds.
+    async fn repeat_hand_over(&self, record: &MatchRecord, max_copy_count: usize) {
         let mut interval = REPAIR_INTERVAL;
         loop {
             if let Ok(hosts) = self.read_all_hosts().await
-                && self.hand_over_match(record, &hosts, 1).await.is_ok()
+                && self.hand_over_match(record, &hosts, max_copy_count).await.is_ok()
             {
                 return;
             }

@@ -94,9 +94,13 @@ pub(super) async fn fetch_host_copy(
     Ok(())
 }
 
-async fn has_files(state: &ApiState, record: &MatchRecord, is_holder: bool) -> ApiResult<bool> {
+pub(super) async fn has_files(
+    state: &ApiState,
+    record: &MatchRecord,
+    is_holder: bool,
+) -> ApiResult<bool> {
     let files = state.node.get_store().find_files(record, is_holder).await?;
-    Ok(!matches!(files, StoredFiles::Missing(_)))
+    Ok(matches!(files, StoredFiles::Archive(_) | StoredFiles::Directory(_)))
 }
 
 async fn fetch_files(state: &ApiState, view: &MatchView, sources: Sources) -> ApiResult<()> {
@@ -105,7 +109,13 @@ async fn fetch_files(state: &ApiState, view: &MatchView, sources: Sources) -> Ap
         return Ok(());
     }
     match sources.retain_hosts(|name| *name != state.host_name).open_archive().await {
-        Err(error) if error.has_code(ErrorCode::NotFound) => Ok(()),
+        // Files that only a process holds are no copy on which another host could rely.
+        Err(error)
+            if error.has_code(ErrorCode::NotFound)
+                && !store.unsaved_files.contains_match(record.descriptor.id) =>
+        {
+            Ok(())
+        }
         archive => Ok(store_archive(store, record.descriptor.id, archive?).await?),
     }
 }
@@ -212,7 +222,11 @@ async fn complete_results(state: Arc<ApiState>, record: MatchRecord) {
             repair_ended_match(&state, descriptor.id, &descriptor.name).await;
         }
     };
-    tokio::join!(repair, state.duplicate_aborted_results(&record));
+    tokio::join!(
+        repair,
+        state.duplicate_aborted_results(&record),
+        state.duplicate_unsaved_results(&record)
+    );
 }
 
 /// Resumes the repairs that an earlier run of the agent has left unfinished.
