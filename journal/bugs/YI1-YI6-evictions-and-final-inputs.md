@@ -18,11 +18,18 @@ reach the program only through that session. An eviction was tried, and is YI1. 
 
 The test `a_closed_client_with_a_full_window_makes_room_for_another` is marked `should_panic`.
 
-## YI4 (open): connections that are never read keep all reserved windows
+## YI4: connections that are never read kept all reserved windows
 
-Beyond the primary's total, another connection then gets only 4 KiB or one input, so a program that waits for a longer request hangs. More reservations only move the limit.
-Reporting any input as readable near that total, as Linux does under memory pressure, was built and fixed this case. It made WI1 return: with 3,000 requests of 120 KB,
-the server read a part of each, and the rest never reached its `SO_RCVLOWAT`. An output that tells the primary for which connection the
-program waits was not tried. The total stays, since without it such a load aborts the match (WI2) or prevents its repair (YC1).
+Beyond the primary's total, another connection then got only 4 KiB or one input, so a program that waited for a longer request hung. The primary could not tell it from the others.
 
-The test `a_request_arrives_whole_beside_connections_that_are_never_read` is marked `should_panic`.
+**Fix.** From `MachineVersion::Third`, the output `InputAwaited` names a connection that the program has examined and left unread, and the bytes that it lacks. Once the primary holds
+those bytes, the connection gets one of 64 further reservations. A connection that is never polled takes none, nor does one whose client stalls below `SO_RCVLOWAT`.
+
+**Rejected.** Reporting any input as readable near the total, as Linux does under memory pressure, made WI1 return: with 3,000 requests of 120 KB,
+the server read a part of each, and the rest never reached its `SO_RCVLOWAT`. The total stays, since without it such a load aborts the match (WI2) or prevents its repair (YC1).
+
+**Tests.** `a_request_arrives_whole_beside_connections_that_are_never_read`, `reports_the_bytes_that_the_program_awaits_on_a_connection`.
+
+**Cost.** One output, which is verified at once, for each step in which such a connection gets a part of its request. One number for each session in a snapshot.
+
+**Limit.** `FIONREAD` and a non-blocking peek do not say how much the program needs. Beyond the total, 64 connections that it examines in that way and never reads still take these reservations.

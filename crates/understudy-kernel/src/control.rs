@@ -52,6 +52,7 @@ impl Context<'_> {
             }
             libc::FIONREAD => {
                 let byte_count = self.count_readable_bytes(id)? as i32;
+                self.kernel.record_awaited_length(id, 0);
                 self.write_value(address, &byte_count).map(|()| 0)
             }
             request if matches!(self.kernel.files[id].object, Object::Socket(_)) => {

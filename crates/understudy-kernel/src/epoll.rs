@@ -82,6 +82,15 @@ impl Kernel {
             .any(|key| self.get_readiness(guest, key.1) & epoll.items[key].events != 0)
     }
 
+    /// Returns the events that any item of file `id` selects.
+    pub(crate) fn get_registered_events(&self, id: FileId) -> u32 {
+        let items = self.files[id].registrations.iter().filter_map(|&(epoll, descriptor)| {
+            let Object::Epoll(epoll) = &self.files[epoll].object else { return None };
+            epoll.items.get(&(descriptor, id))
+        });
+        items.fold(0, |events, item| events | item.events)
+    }
+
     /// Queues item `key` of instance `id` if it selects any of `events`.
     pub(crate) fn queue_epoll_item(&mut self, id: FileId, key: ItemKey, events: u32) {
         let epoll = self.get_epoll(id);
@@ -191,6 +200,7 @@ impl Context<'_> {
             is_queued: previous.is_some_and(|item| item.is_queued),
         };
         kernel.get_epoll(id).items.insert(key, item);
+        kernel.record_epoll_interest(file);
         let readiness = kernel.get_readiness(self.guest, file);
         if !previous.is_some_and(|item| item.is_queued && item.events & readiness != 0) {
             kernel.queue_epoll_item(id, key, readiness);

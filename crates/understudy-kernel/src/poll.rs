@@ -86,7 +86,10 @@ impl Context<'_> {
             let mut ready_count = 0;
             for (set_index, descriptor) in iterate_requests() {
                 let events = match context.kernel.get_path_file(descriptor as i32) {
-                    Ok(id) => context.kernel.get_readiness(context.guest, id),
+                    Ok(id) => {
+                        context.kernel.record_poll_interest(id, SET_EVENTS[set_index]);
+                        context.kernel.get_readiness(context.guest, id)
+                    }
                     // Linux reports a descriptor that was closed during the call in all its sets.
                     Err(_) if has_blocked => u32::MAX,
                     Err(failure) => return Err(failure),
@@ -127,6 +130,7 @@ impl Context<'_> {
             let entry: PollEntry = self.read_value(entry_address)?;
             let events = match self.kernel.get_file(entry.descriptor) {
                 Ok(id) => {
+                    self.kernel.record_poll_interest(id, entry.events.into());
                     self.kernel.get_readiness(self.guest, id)
                         & (u32::from(entry.events) | ERROR | HANGUP)
                 }

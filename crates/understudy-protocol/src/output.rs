@@ -133,6 +133,13 @@ pub enum Output<'a> {
         /// The session.
         player: PlayerIndex,
     },
+    /// The program has examined the unread bytes of the TCP connection, and reads none until more arrive.
+    InputAwaited {
+        /// The session.
+        player: PlayerIndex,
+        /// The least number of further bytes that it needs.
+        byte_count: u32,
+    },
 }
 
 /// A borrowed, encoded step output with its decoded status.

@@ -19,24 +19,39 @@ const EVICTION_MARGIN_BYTES: u64 = 224 << 20;
 
 const REDUCED_INPUT_WINDOW_BYTES: u64 = 4 << 10;
 
-/// This many accepted connections get the full window beyond their total, until the program has read them.
+/// This many accepted connections get each kind of [`Reservation`], until the program has read them.
 /// Otherwise a program that waits for a whole request before it reads could get none.
 const MAX_RESERVED_WINDOW_COUNT: usize = 64;
 
 /// With their overhead, a full window of very short inputs would exceed this.
 const RESERVED_WINDOW_BYTES: u64 = 1 << 20;
 
+/// Why an accepted connection has the full window beyond the total.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reservation {
+    /// It was among the first to need one. The program may never read it.
+    Speculative,
+    /// The program waits for inputs that the primary holds.
+    Awaited,
+}
+
 /// Decides whose inputs the primary may log.
 #[derive(Debug)]
 pub(super) struct InputWindows {
     pub(super) memory_limit_bytes: u64,
-    /// The number of links with `has_reserved_window`.
+    /// The number of links with a reservation.
     pub(super) reserved_count: usize,
+    /// The number of those with [`Reservation::Awaited`].
+    pub(super) awaited_count: usize,
 }
 
 impl Default for InputWindows {
     fn default() -> Self {
-        Self { memory_limit_bytes: ProgramSpec::DEFAULT_MEMORY_LIMIT_BYTES, reserved_count: 0 }
+        Self {
+            memory_limit_bytes: ProgramSpec::DEFAULT_MEMORY_LIMIT_BYTES,
+            reserved_count: 0,
+            awaited_count: 0,
+        }
     }
 }
 
@@ -54,7 +69,7 @@ impl InputWindows {
         link.can_log_input()
             && (total_bytes < max_total_bytes
                 || link.identity.is_gateway()
-                || link.has_reserved_window
+                || link.reservation.is_some()
                     && link.compute_unconsumed_bytes() < RESERVED_WINDOW_BYTES
                 || link.leave_reason.is_some()
                 || link.compute_unconsumed_bytes() < REDUCED_INPUT_WINDOW_BYTES)
@@ -62,22 +77,32 @@ impl InputWindows {
 
     /// Reserves a full window for `link` if it needs one and one is free, or returns one that it no longer needs.
     pub(super) fn update_reservation(&mut self, link: &mut Link, total_bytes: u64) {
-        if link.has_reserved_window {
+        if let Some(reservation) = link.reservation {
             if link.leave_reason.is_some()
                 || !link.accepts_inputs()
                 || link.compute_unconsumed_bytes() < REDUCED_INPUT_WINDOW_BYTES
             {
-                link.has_reserved_window = false;
+                link.reservation = None;
+                self.awaited_count -= usize::from(reservation == Reservation::Awaited);
                 self.reserved_count -= 1;
             }
         } else if total_bytes >= MAX_UNACCEPTED_INPUT_BYTES
-            && self.reserved_count < MAX_RESERVED_WINDOW_COUNT
             && link.is_accepted_connection()
             && link.can_log_input()
             && !self.admits_input(link, total_bytes)
+            && let Some(reservation) = self.select_reservation(link)
         {
-            link.has_reserved_window = true;
+            link.reservation = Some(reservation);
+            self.awaited_count += usize::from(reservation == Reservation::Awaited);
             self.reserved_count += 1;
         }
+    }
+
+    fn select_reservation(&self, link: &Link) -> Option<Reservation> {
+        if self.reserved_count - self.awaited_count < MAX_RESERVED_WINDOW_COUNT {
+            return Some(Reservation::Speculative);
+        }
+        (self.awaited_count < MAX_RESERVED_WINDOW_COUNT && link.has_awaited_inputs())
+            .then_some(Reservation::Awaited)
     }
 }

@@ -11,7 +11,7 @@ use understudy_protocol::program::Transport;
 use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::HostTime;
 
-use super::input_window::INPUT_OVERHEAD_BYTES;
+use super::input_window::{INPUT_OVERHEAD_BYTES, Reservation};
 use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
 use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
@@ -133,8 +133,8 @@ pub(super) struct Link {
     pub(super) inputs: StreamReceiver,
     pub(super) logged_input_count: u64,
     pub(super) is_input_ended: bool,
-    /// Whether it has the full input window whatever the total of the match is.
-    pub(super) has_reserved_window: bool,
+    /// Present while it has the full input window whatever the total of the match is.
+    pub(super) reservation: Option<Reservation>,
     /// Whether the join is committed. No data packet is sent before.
     pub(super) is_accepted: bool,
     pub(super) committed: Progress,
@@ -183,7 +183,7 @@ impl Link {
             inputs: StreamReceiver::default(),
             logged_input_count: 0,
             is_input_ended: false,
-            has_reserved_window: false,
+            reservation: None,
             is_accepted: false,
             committed: Progress::default(),
             announcement: None,
@@ -294,6 +294,12 @@ impl Link {
     pub(super) fn is_accepted_connection(&self) -> bool {
         self.transport == Transport::Tcp
             && (self.committed.has_program_accepted || self.committed.consumed_offset > 0)
+    }
+
+    /// Returns whether the program waits for inputs that are not logged, and all of them have arrived.
+    pub(super) fn has_awaited_inputs(&self) -> bool {
+        (self.inputs.get_read_offset() + 1..=self.inputs.get_received_offset())
+            .contains(&self.committed.awaited_offset)
     }
 
     /// Returns the memory of the logged inputs whose consumption is not committed.

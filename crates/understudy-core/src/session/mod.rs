@@ -245,6 +245,7 @@ impl PlayerSessions {
         } else {
             let mut held_changes = VecDeque::new();
             self.input_windows.reserved_count = 0;
+            self.input_windows.awaited_count = 0;
             for (player, link) in self.links.iterate_mut() {
                 let state =
                     self.replicated.get_player(player).expect("standby links are replicated");

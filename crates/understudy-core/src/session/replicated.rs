@@ -50,6 +50,8 @@ pub(super) struct Progress {
     pub(super) is_lingering: bool,
     /// Whether the program has reported the `accept` of the TCP connection.
     pub(super) has_program_accepted: bool,
+    /// The least length of the input stream that can satisfy the latest [`Output::InputAwaited`].
+    pub(super) awaited_offset: u64,
 }
 
 /// The effect of a step on one session.
@@ -115,6 +117,7 @@ pub(super) struct PlayerState {
     is_aborted: bool,
     is_lingering: bool,
     has_program_accepted: bool,
+    awaited_offset: u64,
     pub(super) failed_checks: FailedChecks,
 }
 
@@ -135,6 +138,7 @@ impl PlayerState {
             is_aborted: false,
             is_lingering: false,
             has_program_accepted: false,
+            awaited_offset: 0,
             failed_checks: FailedChecks::default(),
         }
     }
@@ -148,6 +152,7 @@ impl PlayerState {
             is_aborted: self.is_aborted,
             is_lingering: self.is_lingering,
             has_program_accepted: self.has_program_accepted,
+            awaited_offset: self.awaited_offset,
         }
     }
 
@@ -244,6 +249,10 @@ impl PlayerState {
             }
             Output::Lingering { .. } => self.is_lingering = true,
             Output::Accepted { .. } => self.has_program_accepted = true,
+            Output::InputAwaited { byte_count, .. } => {
+                self.awaited_offset =
+                    self.compute_logged_input_offset() + FRAME_PREFIX_BYTES + u64::from(byte_count);
+            }
             _ => return Ok(false),
         }
         Ok(true)
@@ -398,6 +407,7 @@ impl ReplicatedState {
             | Output::Closed { player }
             | Output::Aborted { player }
             | Output::Lingering { player }
+            | Output::InputAwaited { player, .. }
             | Output::Accepted { player }) = output
             else {
                 continue;

@@ -1,6 +1,7 @@
 //! Sockets. The network of a match has its own loopback traffic, its players and its destinations.
 
 mod address;
+mod awaited_inputs;
 mod binding;
 mod connection;
 mod datagram;
@@ -52,6 +53,7 @@ pub(crate) struct Network {
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.
     undelivered_datagrams: inbox::Inbox,
+    awaited_inputs: awaited_inputs::AwaitedInputs,
     input_memory: input_memory::InputMemory,
     send_budget: send_budget::SendBudget,
     outbound: outbound::Outbound,

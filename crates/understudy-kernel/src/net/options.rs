@@ -396,6 +396,7 @@ impl Context<'_> {
             self.kernel.notify_watchers(id, WRITABLE);
         }
         if key == RECEIVE_THRESHOLD && self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel.record_epoll_interest(id);
             let socket = self.kernel.get_socket(id);
             if socket.is_tcp() && self.kernel.has_enough_input(socket) {
                 self.kernel.notify_watchers(id, READABLE);

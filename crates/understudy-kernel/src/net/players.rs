@@ -161,6 +161,7 @@ impl Kernel {
                 state.report_consumption(guest, player);
             }
         }
+        self.network.awaited_inputs.emit_outputs(guest);
     }
 
     /// Returns the socket that `player` reaches on `port`, whichever local address it is bound to. A
@@ -301,6 +302,8 @@ impl Context<'_> {
             }
             let inbox = &mut self.kernel.get_socket_mut(id).inbox;
             inbox.push_segment_envelope(player, input_index, payload.len());
+            self.kernel.network.awaited_inputs.remove_player(player);
+            self.kernel.record_epoll_interest(id);
             self.kernel.notify_watchers(id, READABLE);
             if payload.is_empty() {
                 // An empty segment has nothing to read, so it is consumed with its predecessors.
@@ -366,6 +369,7 @@ impl Context<'_> {
     /// overflow, or until `input_memory` evicts them.
     pub fn apply_leave(&mut self, player: PlayerIndex) {
         self.kernel.network.send_budget.remove_player(player);
+        self.kernel.network.awaited_inputs.remove_player(player);
         if let Some(id) = self.kernel.get_connection(player) {
             self.kernel.record_undelivered_bytes(id);
         }
@@ -415,6 +419,7 @@ impl Context<'_> {
     pub(super) fn close_player(&mut self, player: PlayerIndex, is_abortive: bool) {
         if let Some(mut state) = self.kernel.network.players.remove(player) {
             self.kernel.network.player_addresses.end_session(player);
+            self.kernel.network.awaited_inputs.remove_player(player);
             state.report_consumption(self.guest, player);
             self.report_close(player, is_abortive);
         }

@@ -14,7 +14,7 @@ use crate::readiness::{READABLE, WRITABLE};
 
 /// The bytes and segments of a player or backend at which a TCP socket is readable whatever its
 /// `SO_RCVLOWAT`, as on Linux when the window is nearly closed. They are half of the windows.
-const MAX_REMOTE_THRESHOLD_BYTES: usize = 128 << 10;
+pub(super) const MAX_REMOTE_THRESHOLD_BYTES: usize = 128 << 10;
 const MAX_REMOTE_THRESHOLD_SEGMENT_COUNT: usize = 2048;
 /// The same for a local peer. Linux limits the option to this, with its default `tcp_rmem`.
 const MAX_LOCAL_THRESHOLD_BYTES: usize = 3 << 20;
@@ -186,7 +186,19 @@ impl Context<'_> {
         }
         if count > 0 && !is_peek {
             self.kernel.consume_stream(id, count);
-            self.kernel.get_socket_mut(id).inbox.bytes.free_removed_chunks(self.guest);
+            let socket = self.kernel.get_socket_mut(id);
+            socket.inbox.bytes.free_removed_chunks(self.guest);
+            if let Peer::Player(player) = socket.peer {
+                self.kernel.network.awaited_inputs.remove_player(player);
+                self.kernel.record_epoll_interest(id);
+            }
+        } else if count < missing_count && is_peek {
+            let is_blocking =
+                flags & libc::MSG_DONTWAIT == 0 && !self.kernel.files[id].is_nonblocking();
+            self.kernel.record_awaited_length(
+                id,
+                if is_blocking { threshold.min(missing_count) } else { 0 },
+            );
         }
         let total_count = earlier_count + count;
         let socket = self.kernel.get_socket_mut(id);

@@ -124,3 +124,80 @@ fn evicts_departed_players_before_present_udp_players_and_keeps_a_small_queue() 
     assert_eq!(machine.list_reset_players(&connections).len(), connections.len());
     assert_eq!(machine.read_bytes(socket, 16).unwrap(), b"input");
 }
+
+#[test]
+fn reports_the_bytes_that_the_program_awaits_on_a_connection() {
+    type Wait = fn(&mut Machine, i64);
+    let waits: [(Wait, &[u32]); 6] = [
+        (|_, _| {}, &[]),
+        (|machine, socket| _ = machine.poll_descriptor(socket), &[16_000]),
+        (
+            |machine, socket| {
+                let (mut set, mut timeout) = (1u64 << socket, [0u64; 2]);
+                run_syscall!(machine, SYS_select, 64, &raw mut set, 0, 0, timeout.as_mut_ptr());
+            },
+            &[16_000],
+        ),
+        (
+            |machine, socket| {
+                let (epoll, event) = (run_syscall!(machine, SYS_epoll_create1, 0), [EPOLLIN, 0, 0]);
+                run_syscall!(machine, SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, socket, event.as_ptr());
+            },
+            &[16_000],
+        ),
+        (
+            |machine, socket| {
+                let mut byte_count = 0;
+                run_syscall!(machine, SYS_ioctl, socket, FIONREAD, &raw mut byte_count);
+            },
+            &[1],
+        ),
+        (
+            |machine, socket| {
+                let (mut buffer, flags) = ([0u8; 32_000], MSG_PEEK | MSG_DONTWAIT);
+                run_syscall!(
+                    machine,
+                    SYS_recvfrom,
+                    socket,
+                    buffer.as_mut_ptr(),
+                    32_000,
+                    flags,
+                    0,
+                    0
+                );
+            },
+            &[1],
+        ),
+    ];
+    for (wait_for_input, byte_counts) in waits {
+        let mut machine = create_machine();
+        let (socket, threshold) = (machine.accept_player(0), 32_000);
+        run_syscall!(
+            machine,
+            SYS_setsockopt,
+            socket,
+            SOL_SOCKET,
+            SO_RCVLOWAT,
+            &raw const threshold,
+            4
+        );
+        machine.send_input(PLAYER, &[1; 15_000]);
+        wait_for_input(&mut machine, socket);
+        machine.kernel.finish_step(&mut machine.guest);
+        machine.guest.encoded_outputs.clear();
+        machine.send_input(PLAYER, &[1; 1_000]);
+        // A repeated wait is not reported.
+        for byte_counts in [byte_counts, &[]] {
+            wait_for_input(&mut machine, socket);
+            let outputs = byte_counts
+                .iter()
+                .map(|&byte_count| Output::InputAwaited { player: PLAYER, byte_count });
+            machine.assert_outputs(&Vec::from_iter(outputs));
+            machine.restore_kernel();
+        }
+        machine.send_input(PLAYER, &[1; 16_000]);
+        wait_for_input(&mut machine, socket);
+        machine.read_bytes(socket, 32_000).unwrap();
+        machine.assert_outputs(&[Output::InputsConsumed { player: PLAYER, input_count: 3 }]);
+    }
+}

@@ -80,7 +80,10 @@ impl Transcript {
                 Output::Listening(port) => self.listening_ports.push(port),
                 Output::Unreachable(port) => self.unreachable_ports.push(port),
                 Output::Unsupported(name) => self.unsupported_features.push(name.to_owned()),
-                Output::GatewayNeeded | Output::Lingering { .. } | Output::Accepted { .. } => {}
+                Output::GatewayNeeded
+                | Output::Lingering { .. }
+                | Output::Accepted { .. }
+                | Output::InputAwaited { .. } => {}
                 Output::ConnectionFailed { destination, cause } => {
                     self.connection_failures.push((destination.to_owned(), cause));
                 }

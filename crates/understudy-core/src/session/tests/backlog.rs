@@ -215,7 +215,6 @@ fn accepted_connections_are_bounded_and_each_gets_its_whole_request_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "the request is incomplete")]
 fn a_request_arrives_whole_beside_connections_that_are_never_read() {
     let mut world = create_world_with_unread_uploads();
     world.connect_players(TCP_PORT, 1);
@@ -224,7 +223,15 @@ fn a_request_arrives_whole_beside_connections_that_are_never_read() {
     world.backup.game.players_to_accept = players;
     let initial_count = world.backup.game.count_unread_inputs();
     (0..2).for_each(|_| world.players[UPLOAD_COUNT].send_input(Some(vec![1; 16_000])).unwrap());
-    world.run_for(Duration::from_secs(5));
+    // The other players never complete their requests.
+    let stalled_inputs = (0..UPLOAD_COUNT as u32).map(|index| (PlayerIndex(index), 240_000));
+    for inputs in [Vec::from_iter(stalled_inputs), vec![(PlayerIndex(UPLOAD_COUNT as u32), 16_000)]]
+    {
+        world.run_for(Duration::from_secs(2));
+        world.get_primary().game.awaited_inputs = inputs.clone();
+        world.backup.game.awaited_inputs = inputs;
+    }
+    world.run_for(Duration::from_secs(1));
     assert_eq!(
         world.backup.game.count_unread_inputs(),
         initial_count + 2,

@@ -80,6 +80,8 @@ pub struct Game {
     pub departed_input_count: usize,
     /// The players whose connections the next step accepts.
     pub players_to_accept: Vec<PlayerIndex>,
+    /// The players for whose further bytes the next step waits.
+    pub awaited_inputs: Vec<(PlayerIndex, u32)>,
     players: BTreeMap<PlayerIndex, Player>,
     tick: u64,
     /// Covers every record, so that replicas with different logs send different updates.
@@ -93,6 +95,7 @@ impl Game {
             abandoned_byte_count: 0,
             departed_input_count: 0,
             players_to_accept: Vec::new(),
+            awaited_inputs: Vec::new(),
             players: BTreeMap::new(),
             tick: 0,
             state_hash: 0,
@@ -119,6 +122,9 @@ impl Game {
         }
         for player in self.players_to_accept.drain(..) {
             encode_into(&Output::Accepted { player }, &mut output);
+        }
+        for (player, byte_count) in self.awaited_inputs.drain(..) {
+            encode_into(&Output::InputAwaited { player, byte_count }, &mut output);
         }
         let is_tick = self.is_tick_due(record.header.time.0);
         self.tick = record.header.time.0 / TICK_NANOSECONDS;
