@@ -166,6 +166,7 @@ impl<'a> Executor<'a> {
             if self.task.threads.can_progress() {
                 if self.is_too_far_ahead(now) {
                     self.task.is_waiting_for_real_time = true;
+                    self.task.computation.sample_deferred_computation();
                     return RunEnd::Interrupted { next_timer: Some(now) };
                 }
                 self.run_current_thread();

@@ -67,6 +67,9 @@ struct RunTime {
 impl Executor<'_> {
     pub fn run_current_thread(&mut self) {
         self.switch_segment();
+        if self.task.computation.is_sample_requested() {
+            return;
+        }
         if let Some(wait) = self.task.threads.get_current_mut().wait.take() {
             self.task.threads.record_progress();
             return self.resume_wait(wait);

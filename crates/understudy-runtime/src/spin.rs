@@ -4,6 +4,8 @@
 //! memory repeat with some period, the thread loops forever, so every replica finds the same cycle
 //! and can step to the same point of it. The switch to another thread then needs no log record.
 
+mod locks;
+
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -154,7 +156,15 @@ pub fn find_spin(
         && watch.is_memory_unchanged();
     let mut written_pages: Vec<_> = watch.original_pages.iter().map(|(page, _)| *page).collect();
     drop(watch);
-    let Some(index) = find_canonical_index(&states).filter(|_| is_unchanged) else {
+    if !is_unchanged {
+        return Probe::Working;
+    }
+    let held_counts =
+        match locks::count_held_bytes(context, memory, &states, &written_pages, version) {
+            Ok(held_counts) => held_counts,
+            Err(exit) => return Probe::Exited(exit),
+        };
+    let Some(index) = find_canonical_index(&states, &held_counts) else {
         return Probe::Working;
     };
     for _ in 0..(index + 1) % length {
@@ -170,13 +180,16 @@ pub fn find_spin(
     Probe::Spinning(length)
 }
 
-/// Returns the index of the least state that occurs once. It does not depend on where the cycle was
-/// entered, whereas equal registers at two indexes may come with different memory.
-fn find_canonical_index(states: &[Registers]) -> Option<usize> {
+/// Returns the index of the least state that occurs once, among those with the lowest of `held_counts`. It does
+/// not depend on where the cycle was entered, whereas equal registers at two indexes may come with different memory.
+fn find_canonical_index(states: &[Registers], held_counts: &[u32]) -> Option<usize> {
     let mut indexes: Vec<usize> = (0..states.len()).collect();
     indexes.sort_by_key(|index| states[*index]);
-    let mut groups = indexes.chunk_by(|left, right| states[*left] == states[*right]);
-    groups.find(|group| group.len() == 1).map(|group| group[0])
+    let groups = indexes.chunk_by(|left, right| states[*left] == states[*right]);
+    groups
+        .filter(|group| group.len() == 1)
+        .map(|group| group[0])
+        .min_by_key(|&index| held_counts[index])
 }
 
 /// Write-protects all guest memory on the host while it lives, and copies each page that is written.
@@ -235,7 +248,7 @@ mod tests {
     fn picks_the_same_unique_state_from_every_rotation() {
         let mut states = [1, 4, 1, 3, 5].map(|rip| Registers { rip, ..Registers::default() });
         for _ in 0..states.len() {
-            assert_eq!(states[find_canonical_index(&states).unwrap()].rip, 3);
+            assert_eq!(states[find_canonical_index(&states, &[0; 5]).unwrap()].rip, 3);
             states.rotate_left(1);
         }
     }

@@ -27,6 +27,11 @@ const THREAD_ID_END: ThreadId = 1 << 22;
 /// The syscalls after which a thread that does not block lets the others run.
 const SLICE_SYSCALL_COUNT: u32 = 1_024;
 
+/// Of this many consecutive futex wake-ups of a thread, those with the following indexes end the slice of the
+/// waker. A lock that is built on a condition variable needs several in a row. The others let a producer batch its jobs.
+const HANDOFF_PERIOD: u8 = 8;
+const HANDOFF_INDEXES: std::ops::Range<u8> = 1..5;
+
 /// What an unfinished syscall waits for. Until it finishes, `rax` still holds its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WaitKind {
@@ -77,6 +82,8 @@ pub struct Thread {
     pub name: [u8; 16],
     /// It can be read back, and has no effect.
     pub nice_value: i32,
+    /// The futex wake-ups since a syscall that shows progress, modulo 256.
+    pub futex_wake_count: u8,
     is_runnable: bool,
     /// The key of the thread in `Scheduler::wake_times`.
     wake_time: Option<GuestTime>,
@@ -151,6 +158,7 @@ impl Scheduler {
                 robust_list: 0,
                 name,
                 nice_value: 0,
+                futex_wake_count: 0,
                 is_runnable: true,
                 wake_time: None,
             })
@@ -225,6 +233,16 @@ impl Scheduler {
     pub fn yield_current(&mut self) {
         self.slice_syscall_count = 0;
         self.run_queue.rotate_left(1);
+    }
+
+    /// Records that the current thread has woken the thread `id` from a futex. One that keeps waiting again may
+    /// find its lock taken whenever it runs, so it then runs before the waker can take that lock back.
+    pub fn record_futex_wake(&mut self, id: ThreadId) {
+        let Some(thread) = self.threads.get_mut(id) else { return };
+        if HANDOFF_INDEXES.contains(&(thread.futex_wake_count % HANDOFF_PERIOD)) {
+            self.slice_syscall_count = SLICE_SYSCALL_COUNT;
+        }
+        thread.futex_wake_count = thread.futex_wake_count.wrapping_add(1);
     }
 
     /// Counts a completed syscall against the slice of the current thread.

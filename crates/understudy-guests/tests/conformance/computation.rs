@@ -192,3 +192,38 @@ fn a_loop_with_a_fixed_read_count_is_not_charged_as_a_busy_wait() {
     let microseconds = find_median(run_mixed_reads("reads_first 40000 0 30").read_microseconds);
     assert!(microseconds < 12_000, "40,000 reads measured {microseconds} µs");
 }
+
+#[test]
+fn the_clock_follows_threads_that_wake_each_other_without_reading_it() {
+    for iteration_count in [1_000_000, 10_000] {
+        let mut runner =
+            run_measured(&Guest::build_command(&format!("job_pipeline.c {iteration_count}")));
+        let elapsed = runner.get_elapsed_time();
+        let cpu_time = runner.finish_measuring().get_step_times().total;
+        assert!(
+            cpu_time < Duration::from_secs(3),
+            "1 s of ticks took {elapsed:?}, and {cpu_time:?} of CPU"
+        );
+    }
+}
+
+macro_rules! define_polled_lock_tests {
+    ($($name:ident: $kind:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            for thread_count in [1, 2] {
+                run_measured(&Guest::build_command(&format!("polled_lock.c {} {thread_count}", $kind)));
+            }
+        }
+    )*};
+}
+
+define_polled_lock_tests! {
+    a_polled_spinlock_is_free_for_other_threads: "spinlock",
+    a_polled_yielding_spinlock_is_free_for_other_threads: "yielding_spinlock",
+    a_polled_mutex_is_free_for_other_threads: "mutex",
+    a_polled_mutex_whose_owner_yields_is_free_for_other_threads: "yield_under_mutex",
+    a_polled_mutex_whose_owner_sleeps_is_free_for_other_threads: "sleep_under_mutex",
+    a_polled_lock_with_a_condition_variable_is_free_for_other_threads: "condition",
+    a_polled_semaphore_is_free_for_other_threads: "semaphore",
+}

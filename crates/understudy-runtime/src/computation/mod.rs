@@ -50,6 +50,16 @@ const MAX_BATCHED_ESTIMATE_NANOSECONDS: u64 = 4_000;
 /// The charged computation after which a thread that reads a clock lets the others run.
 const SLICE_NANOSECONDS: u64 = 4_000_000;
 
+/// Threads that wake each other without reading a clock get a sample once they have switched this often in a
+/// step, and their estimates have reached the second value, or the third at the end of the step.
+const MIN_SAMPLED_SWITCH_COUNT: u32 = 4;
+const MAX_DEFERRED_NANOSECONDS: u64 = 2 * SLICE_NANOSECONDS;
+const MAX_DISCARDED_NANOSECONDS: u64 = 100_000;
+
+/// They may have no estimates yet, so this many switches in a step get a sample too, once in each interval.
+const PROBE_SWITCH_COUNT: u32 = 32;
+const SWITCH_PROBE_INTERVAL_NANOSECONDS: u64 = 10_000_000;
+
 /// How the vDSO answers the next clock reads of a thread.
 #[derive(Debug, Clone, Copy)]
 pub struct ReadPlan {
@@ -92,6 +102,9 @@ pub struct Computation {
     slice_nanoseconds: u64,
     /// Whether a thread has run in this step.
     has_run_thread: bool,
+    /// The thread switches in this step, from the third machine version.
+    switch_count: u32,
+    next_switch_probe_time: GuestTime,
 }
 
 impl Computation {
@@ -121,6 +134,36 @@ impl Computation {
     /// Makes the whole lead count, for a thread that polls and so waits for the next record.
     pub fn clear_allowed_lead(&mut self) {
         self.lead_nanoseconds = 0;
+    }
+
+    /// Requests a sample for the computation between thread switches, which the end of the step would discard.
+    pub fn sample_deferred_computation(&mut self) {
+        if self.has_deferred_computation(MAX_DISCARDED_NANOSECONDS) {
+            self.request_switch_sample();
+        }
+    }
+
+    /// Counts a thread switch, and ends the step if the monotonic clock may lack much computation.
+    fn record_switch(&mut self, now: GuestTime) {
+        self.switch_count += 1;
+        if self.has_deferred_computation(MAX_DEFERRED_NANOSECONDS)
+            || self.switch_count >= PROBE_SWITCH_COUNT && now >= self.next_switch_probe_time
+        {
+            self.next_switch_probe_time =
+                GuestTime(now.0.saturating_add(SWITCH_PROBE_INTERVAL_NANOSECONDS));
+            self.request_switch_sample();
+        }
+    }
+
+    fn has_deferred_computation(&self, min_nanoseconds: u64) -> bool {
+        self.switch_count >= MIN_SAMPLED_SWITCH_COUNT
+            && self.deferred_nanoseconds >= min_nanoseconds
+    }
+
+    fn request_switch_sample(&mut self) {
+        let expected_nanoseconds = std::mem::take(&mut self.deferred_nanoseconds);
+        self.request =
+            Some(SampleRequest { cause: SampleCause::ThreadSwitches, expected_nanoseconds });
     }
 
     fn get_estimate(&self, key: SegmentKey) -> u64 {
@@ -192,6 +235,7 @@ impl Executor<'_> {
         computation.deferred_nanoseconds = 0;
         computation.slice_nanoseconds = 0;
         computation.has_run_thread = false;
+        computation.switch_count = 0;
         self.profiler.begin_segments(now, clock.get_value(ClockKind::Cpu));
     }
 
@@ -215,6 +259,9 @@ impl Executor<'_> {
         }
         self.task.computation.slice_nanoseconds = 0;
         self.task.clock.switch_thread(current);
+        if has_run_thread && self.task.machine_version >= MachineVersion::Third {
+            self.task.computation.record_switch(self.task.clock.get_time());
+        }
         if history.is_none() {
             let threads = &mut self.task.threads;
             self.task.clock.retain_threads(|id| threads.find_thread(id).is_some());

@@ -38,6 +38,8 @@ pub enum SampleCause {
     Lead,
     /// The program reads a CPU clock, often around work that it does only once.
     CpuClock,
+    /// Threads wake each other, and may compute without reading a clock.
+    ThreadSwitches,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -157,7 +159,7 @@ impl SamplePolicy {
             (SampleCause::UnpredictedLoop(site), false) => {
                 self.cheap_sites.insert(site);
             }
-            (SampleCause::NewLoop | SampleCause::Lead, _) => {}
+            (SampleCause::NewLoop | SampleCause::Lead | SampleCause::ThreadSwitches, _) => {}
         }
         was_needed
     }

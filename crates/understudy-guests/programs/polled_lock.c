@@ -1,0 +1,67 @@
+// argv[2] threads poll a flag under a lock of the kind argv[1], which the main thread takes to set the flag.
+#include <pthread.h>
+#include <sched.h>
+#include <semaphore.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static enum { SPINLOCK, YIELDING_SPINLOCK, MUTEX, YIELD_UNDER_MUTEX, SLEEP_UNDER_MUTEX, CONDITION, SEMAPHORE } lock_kind;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_spinlock_t spinlock;
+static pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
+static sem_t semaphore;
+static volatile int is_locked, is_set;
+
+static void acquire_lock(void) {
+    if (lock_kind == SPINLOCK) pthread_spin_lock(&spinlock);
+    if (lock_kind >= MUTEX && lock_kind <= CONDITION) pthread_mutex_lock(&mutex);
+    if (lock_kind == CONDITION) {
+        while (is_locked) pthread_cond_wait(&condition, &mutex);
+        is_locked = 1;
+        pthread_mutex_unlock(&mutex);
+    }
+    if (lock_kind == SLEEP_UNDER_MUTEX || lock_kind == CONDITION) usleep(1000);
+    if (lock_kind == YIELD_UNDER_MUTEX) sched_yield();
+    if (lock_kind == SEMAPHORE) sem_wait(&semaphore);
+    while (lock_kind == YIELDING_SPINLOCK && __atomic_exchange_n(&is_locked, 1, __ATOMIC_SEQ_CST)) sched_yield();
+}
+
+static void release_lock(void) {
+    if (lock_kind == SPINLOCK) pthread_spin_unlock(&spinlock);
+    if (lock_kind == CONDITION) {
+        pthread_mutex_lock(&mutex);
+        is_locked = 0;
+        pthread_cond_signal(&condition);
+    }
+    if (lock_kind >= MUTEX && lock_kind <= CONDITION) pthread_mutex_unlock(&mutex);
+    if (lock_kind == SEMAPHORE) sem_post(&semaphore);
+    if (lock_kind == YIELDING_SPINLOCK) __atomic_store_n(&is_locked, 0, __ATOMIC_SEQ_CST);
+}
+
+static void *poll_flag(void *argument) {
+    for (int has_seen_flag = 0; !has_seen_flag;) {
+        acquire_lock();
+        has_seen_flag = is_set;
+        release_lock();
+    }
+    return argument;
+}
+
+int main(int argc, char **argv) {
+    const char *names[] = {"spinlock", "yielding_spinlock", "mutex", "yield_under_mutex",
+                           "sleep_under_mutex", "condition", "semaphore"};
+    while (lock_kind < SEMAPHORE && strcmp(argv[1], names[lock_kind]) != 0) lock_kind++;
+    pthread_spin_init(&spinlock, 0);
+    sem_init(&semaphore, 0, 1);
+    int thread_count = atoi(argv[argc - 1]);
+    pthread_t threads[thread_count];
+    for (int index = 0; index < thread_count; index++) pthread_create(&threads[index], NULL, poll_flag, NULL);
+    for (int round = 0; round < 4; round++) {
+        usleep(1000);
+        acquire_lock();
+        is_set = round == 3;
+        release_lock();
+    }
+    for (int index = 0; index < thread_count; index++) pthread_join(threads[index], NULL);
+}
