@@ -28,6 +28,11 @@ pub struct MatchClock {
     anchor_time: GuestTime,
     /// The host time from which the clocks stand still.
     stops_at: HostTime,
+    /// The computation of the program that can explain the lateness of the next record.
+    recent_computation: Duration,
+    /// The part of the lag of the wall clock that such computation has caused. It can recur at any rate, so
+    /// the wall clock makes it up at up to twice its speed.
+    computation_lag_nanoseconds: u64,
 }
 
 impl MatchClock {
@@ -41,7 +46,14 @@ impl MatchClock {
 
     /// Creates clocks that continue from the record `latest`, which another replica appended.
     pub fn resume_from_header(now: HostTime, latest: RecordHeader) -> Self {
-        Self { latest, anchor: now, anchor_time: latest.time, stops_at: HostTime(u64::MAX) }
+        Self {
+            latest,
+            anchor: now,
+            anchor_time: latest.time,
+            stops_at: HostTime(u64::MAX),
+            recent_computation: Duration::ZERO,
+            computation_lag_nanoseconds: 0,
+        }
     }
 
     /// Returns the monotonic time at `now`, which never passes `next_timer`.
@@ -97,6 +109,11 @@ impl MatchClock {
         self.latest.wall_time = self.latest.wall_time.max(wall_time);
     }
 
+    /// Records that the step of the latest header has used `cpu_nanoseconds`.
+    pub fn record_computation(&mut self, cpu_nanoseconds: u64) {
+        self.recent_computation += Duration::from_nanos(cpu_nanoseconds);
+    }
+
     /// Returns the header of the next record. Its time never passes `next_timer`.
     pub fn sample_header(
         &mut self,
@@ -114,8 +131,18 @@ impl MatchClock {
         let unslewed = (self.latest.wall_time + elapsed).0;
         let max_slew = (time.0 - self.latest.time.0) / WALL_SLEW_DIVISOR;
         let actual = wall_time.0.saturating_sub(now.0.saturating_sub(self.anchor.0));
-        let wall_time =
-            WallTime(actual.clamp(unslewed - max_slew, unslewed.saturating_add(max_slew)));
+        let recovered = self.computation_lag_nanoseconds.min(time.0 - self.latest.time.0);
+        let wall_time = WallTime(
+            actual.clamp(unslewed - max_slew, unslewed.saturating_add(max_slew + recovered)),
+        );
+        self.recent_computation = self.recent_computation.min(lateness);
+        let dropped = match lateness > MAX_RECOVERED_LATENESS {
+            true => std::mem::take(&mut self.recent_computation).as_nanos() as u64,
+            false => 0,
+        };
+        self.computation_lag_nanoseconds = (self.computation_lag_nanoseconds - recovered)
+            .saturating_add(dropped)
+            .min(actual.saturating_sub(wall_time.0));
 
         let is_late = lateness > MAX_WAKE_UP_LATENCY;
         self.latest = RecordHeader { step: self.latest.step.get_next(), time, wall_time, is_late };
@@ -158,6 +185,21 @@ mod tests {
             header = next;
         }
         assert_eq!(header.wall_time, WALL_START + elapsed);
+    }
+
+    #[test]
+    fn periodic_slow_ticks_leave_no_lag_in_the_wall_clock() {
+        let mut clock = MatchClock::new(HostTime(0), WALL_START);
+        let (mut elapsed, mut timer) = (Duration::ZERO, INITIAL_TIME);
+        for tick_index in 0..600 {
+            let cpu_time = Duration::from_millis(if tick_index % 60 == 0 { 180 } else { 0 });
+            clock.record_computation(cpu_time.as_nanos() as u64);
+            (elapsed, timer) = (elapsed + cpu_time + TICK, timer + TICK);
+            let header = sample_at(&mut clock, elapsed, timer);
+            if tick_index % 60 > 6 {
+                assert_eq!(header.wall_time, WALL_START + elapsed);
+            }
+        }
     }
 
     #[test]

@@ -204,6 +204,7 @@ impl Replica {
         if sequencer.files.has_finished_capture() {
             self.clock.advance_wall_time(context.now, sequencer.appended_wall_time);
         }
+        self.clock.record_computation(metadata.status.measurement.cpu_nanoseconds);
         let header =
             self.clock.sample_header(context.now, sequencer.appended_wall_time, time_limit);
         sequencer.running_time = header.time;

@@ -267,6 +267,7 @@ impl LocalRunner {
             && self.transcript.status.step != Step(0)
             && self.transcript.listening_ports.len() < self.port_count;
         let started_at = self.get_host_time();
+        self.clock.record_computation(self.status.measurement.cpu_nanoseconds);
         let header = self.clock.sample_header(started_at, wall_time, self.status.get_time_limit());
         let is_due = |interval: Option<u64>| {
             interval.is_some_and(|interval| header.step.0.is_multiple_of(interval))

@@ -1,0 +1,15 @@
+# ZC5: a periodic slow tick made the wall clock fall behind without bound
+
+**Found by** an independent test of the clients and connectors, run by a model. A server that computed for 180 ms every 2 s lost 3.6 s of wall time a minute.
+
+**Cause.** The clocks omit a lateness above 50 ms as a freeze, and the wall clock made up only 2%.
+
+**Fix.** The primary counts the omitted time that the CPU time of the latest steps explains, and the wall clock makes that up at twice its speed. A freeze uses no CPU time, and keeps the 2%.
+
+**Rejected.** A jump, as on Linux, would let an overloaded server that paces its ticks by wall time run ever longer steps.
+
+**Test.** `periodic_slow_ticks_leave_no_lag_in_the_wall_clock`.
+
+**Cost.** Such a server ticks up to twice as fast after a slow tick, until it has caught up.
+
+**Limit.** The lag still grows if unpredicted computation takes more than half of real time. The monotonic clock never makes it up.
