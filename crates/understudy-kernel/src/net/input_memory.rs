@@ -6,12 +6,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::gateway::{CONNECTION_WINDOW_BYTES, MAX_CONNECTION_COUNT};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::program::compute_max_input_memory_bytes;
+use understudy_protocol::time::GuestTime;
 
 use super::inbox::Inbox;
 use super::socket::{Kind, Peer, Socket};
@@ -26,6 +28,9 @@ const ENVELOPE_BYTES: usize = 24;
 
 /// The queues are measured whenever they may have grown by this much.
 const MEASUREMENT_INTERVAL_BYTES: usize = 2 << 20;
+
+/// The interval at which the pages that reads have freed stop being exempt from the memory limit.
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// From this total, the backlog of a connection goes to the store, which costs page faults.
 const STORE_THRESHOLD_BYTES: usize = 16 << 20;
@@ -49,6 +54,10 @@ pub(super) struct InputMemory {
     /// The memory of the inputs that have arrived since the measurement.
     unmeasured_bytes: usize,
     peak_bytes: usize,
+    /// The most memory that the inputs have had outside the store.
+    peak_heap_bytes: usize,
+    /// Present while `peak_bytes` includes pages of the store, which a read frees.
+    next_release_check_time: Option<GuestTime>,
 }
 
 fn compute_heap_bytes(payload_bytes: usize, input_count: usize) -> usize {
@@ -64,9 +73,26 @@ impl Inbox {
 }
 
 impl Kernel {
-    /// Returns the most memory that unread inputs have had. The heap may keep it after they are read.
+    /// Returns the most memory that unread inputs have had, less the freed pages of the store. The heap may keep
+    /// its part after they are read.
     pub fn get_peak_input_memory_bytes(&self) -> u64 {
         self.network.input_memory.peak_bytes as u64
+    }
+
+    /// Lowers the peak by the pages of the store that have been freed.
+    pub(super) fn release_input_memory(&mut self, now: GuestTime) {
+        if self.network.input_memory.next_release_check_time.is_some_and(|time| time <= now) {
+            let store_bytes = self.count_stored_input_bytes();
+            let memory = &mut self.network.input_memory;
+            memory.peak_bytes = memory.peak_bytes.min(memory.peak_heap_bytes + store_bytes);
+            memory.next_release_check_time =
+                (store_bytes > 0).then(|| now + RELEASE_CHECK_INTERVAL);
+        }
+    }
+
+    fn count_stored_input_bytes(&self) -> usize {
+        let sockets = self.iterate_sockets().filter(|(_, socket)| socket.remote_sender.is_some());
+        sockets.map(|(_, socket)| socket.inbox.bytes.count_store_bytes()).sum()
     }
 
     fn iterate_sockets(&self) -> impl Iterator<Item = (FileId, &Socket)> {
@@ -160,13 +186,22 @@ impl Context<'_> {
         }
         let max_bytes = compute_max_input_memory_bytes(self.kernel.memory_bytes) as usize;
         let total_bytes = self.kernel.measure_input_memory();
+        let heap_bytes = total_bytes.saturating_sub(self.kernel.count_stored_input_bytes());
         if total_bytes > max_bytes {
             self.evict_inputs(total_bytes - max_bytes);
         }
         let measured_bytes = total_bytes.min(max_bytes);
         let memory = &mut self.kernel.network.input_memory;
         let peak_bytes = memory.peak_bytes.max(measured_bytes);
-        *memory = InputMemory { measured_bytes, unmeasured_bytes: 0, peak_bytes };
+        *memory = InputMemory {
+            measured_bytes,
+            unmeasured_bytes: 0,
+            peak_bytes,
+            peak_heap_bytes: memory.peak_heap_bytes.max(heap_bytes),
+            next_release_check_time: memory
+                .next_release_check_time
+                .or(Some(self.guest.get_time() + RELEASE_CHECK_INTERVAL)),
+        };
     }
 
     fn evict_inputs(&mut self, mut excess_bytes: usize) {

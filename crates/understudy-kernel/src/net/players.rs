@@ -161,6 +161,7 @@ impl Kernel {
                 state.report_consumption(guest, player);
             }
         }
+        self.release_input_memory(guest.get_time());
         self.network.awaited_inputs.emit_outputs(guest);
     }
 

@@ -201,3 +201,17 @@ fn reports_the_bytes_that_the_program_awaits_on_a_connection() {
         machine.assert_outputs(&[Output::InputsConsumed { player: PLAYER, input_count: 3 }]);
     }
 }
+
+#[test]
+fn the_exempt_memory_falls_once_the_inputs_are_read() {
+    let mut machine = create_small_machine();
+    let connections = machine.accept_uploads(1_000, true);
+    for (index, connections) in connections.chunks(500).enumerate() {
+        connections.iter().for_each(|&it| drop(machine.read_bytes(it, UPLOAD_BYTES).unwrap()));
+        machine.guest.time = machine.guest.time + std::time::Duration::from_secs(1);
+        machine.kernel.finish_step(&mut machine.guest);
+        machine.assert_bounded_input_memory();
+        let exempt_mebibytes = machine.kernel.get_peak_input_memory_bytes() >> 20;
+        assert!(exempt_mebibytes < [170, 50][index], "{exempt_mebibytes} MiB are exempt");
+    }
+}
