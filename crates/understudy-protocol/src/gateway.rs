@@ -65,8 +65,12 @@ pub const CONNECTION_WINDOW_BYTES: usize = 256 << 10;
 /// this many bytes. The program would otherwise learn of the failure only by reading.
 pub const MAX_FINAL_BYTES: usize = 32 << 20;
 
-/// A receiver sends a credit once it has consumed this many bytes.
+/// A match sends a credit once it has consumed this many bytes.
 pub const CREDIT_BYTES: usize = 16 << 10;
+
+/// The uncredited bytes that a stream may send while the window of the session is full. A gateway credits as
+/// many without delay.
+pub const STREAM_RESERVE_BYTES: usize = 4 << 10;
 
 /// The largest payload of a data frame, which then fits in one message of the session.
 pub const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 16;

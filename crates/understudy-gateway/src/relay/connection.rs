@@ -15,7 +15,8 @@ use tokio_util::sync::CancellationToken;
 use understudy_network::send_queue::read_send_queue_length;
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{
-    CONNECTION_WINDOW_BYTES, CREDIT_BYTES, GatewayFrame, RequestId, Target, get_charged_length,
+    CONNECTION_WINDOW_BYTES, GatewayFrame, RequestId, STREAM_RESERVE_BYTES, Target,
+    get_charged_length,
 };
 use understudy_protocol::program::Transport;
 
@@ -24,7 +25,7 @@ use super::{SessionState, Shared, datagram, stream};
 /// The time that a backend has to take the rest of the data once the session has ended.
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// The time after which less than `CREDIT_BYTES` is credited, so that `SIOCOUTQ` reaches 0.
+/// The time after which less than `STREAM_RESERVE_BYTES` is credited, so that `SIOCOUTQ` reaches 0.
 const CREDIT_DELAY: Duration = Duration::from_millis(200);
 
 /// The memory of a queued message beyond its payload.
@@ -222,8 +223,11 @@ impl Endpoint {
                 if reported_offset.is_none() {
                     let _ = receiver.wait_for(|&count| count > 0).await;
                 }
-                let _ =
-                    timeout(CREDIT_DELAY, receiver.wait_for(|&count| count >= CREDIT_BYTES)).await;
+                let _ = timeout(
+                    CREDIT_DELAY,
+                    receiver.wait_for(|&count| count >= STREAM_RESERVE_BYTES),
+                )
+                .await;
                 let byte_count = self.uncredited_bytes.send_replace(0) as u32;
                 credited_offset += u64::from(byte_count);
                 let offset = (stream.map(|stream| self.read_acknowledged_offset(stream)))

@@ -20,8 +20,11 @@ use crate::open_file::FileId;
 /// The datagrams that a flow keeps while the match has no gateway.
 const MAX_QUEUED_DATAGRAM_BYTES: usize = 64 << 10;
 
-/// The closed flows whose datagrams wait for a gateway. Those of further ones are dropped.
+/// The closed flows whose datagrams wait for a gateway with a source port of their own.
 const MAX_CLOSED_FLOW_COUNT: usize = 64;
+
+/// Further closed flows with one target are merged, into up to this many more. Beyond those, they are dropped.
+const MAX_MERGED_FLOW_COUNT: usize = 64;
 
 /// A flow may be closed after this time without a datagram, like a mapping of Linux's NAT.
 const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -151,9 +154,29 @@ impl Context<'_> {
                 self.send_closed_flow(request, connection);
             } else if closed_flows.len() < MAX_CLOSED_FLOW_COUNT {
                 closed_flows.push_back((request, connection));
+            } else if self.kernel.has_third_outbound_version() {
+                self.merge_closed_flow(request, connection);
             } else if connection.phase != Phase::Queued {
                 self.send_frame(&MatchFrame::Close(request));
             }
+        }
+    }
+
+    /// Appends the datagrams of `flow` to the latest closed flow with its target. No socket awaits a reply to either.
+    fn merge_closed_flow(&mut self, request: RequestId, mut flow: Connection) {
+        let lengths = flow.queued_datagrams.iter().map(|it| get_charged_length(Transport::Udp, it));
+        let charged_bytes: usize = lengths.sum();
+        let closed_flows = &mut self.kernel.network.outbound.closed_flows;
+        if let Some((_, latest)) = closed_flows.iter_mut().rfind(|(_, it)| it.target == flow.target)
+            && latest.uncredited_send_bytes + charged_bytes <= MAX_QUEUED_DATAGRAM_BYTES
+        {
+            latest.uncredited_send_bytes += charged_bytes;
+            latest.queued_datagrams.append(&mut flow.queued_datagrams);
+        } else if closed_flows.len() < MAX_CLOSED_FLOW_COUNT + MAX_MERGED_FLOW_COUNT {
+            return closed_flows.push_back((request, flow));
+        }
+        if flow.phase != Phase::Queued {
+            self.send_frame(&MatchFrame::Close(request));
         }
     }
 

@@ -61,6 +61,8 @@ struct Connection {
     last_datagram_at: Option<GuestTime>,
     /// The value of `Outbound::sent_stream_bytes` after the latest write of a stream.
     last_write_offset: u64,
+    /// The same after its latest write that the reserve for short messages could not take.
+    last_turn_offset: u64,
     /// The bytes that the program has read, and for which the gateway has no credit.
     uncredited_read_bytes: usize,
     /// The datagrams that wait for a gateway or for its window. They count as `uncredited_send_bytes`.
@@ -200,6 +202,7 @@ impl Context<'_> {
             acknowledged_offset: None,
             last_datagram_at: None,
             last_write_offset: 0,
+            last_turn_offset: 0,
             uncredited_read_bytes: 0,
             queued_datagrams: Vec::new(),
         };

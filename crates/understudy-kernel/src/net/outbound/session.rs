@@ -4,7 +4,7 @@ use serde_bytes::ByteBuf;
 use understudy_protocol::codec::{decode_value, encode_into};
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{
-    GatewayFrame, MatchFrame, RequestId, Target, get_charged_length,
+    GatewayFrame, MatchFrame, RequestId, STREAM_RESERVE_BYTES, Target, get_charged_length,
 };
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
@@ -22,8 +22,10 @@ const SESSION_WINDOW_BYTES: usize = 512 << 10;
 /// Small writes, and the datagrams of a socket that is closed, are sent up to this backlog.
 pub(super) const RESERVE_WINDOW_BYTES: usize = 896 << 10;
 
-/// The uncredited bytes that a stream may have in that reserve.
-const STREAM_RESERVE_BYTES: usize = 4 << 10;
+/// A stream gets one write of this length once the others have written twice that for each connection, and
+/// the backlog is below `TURN_WINDOW_BYTES`. A `poll` loop would otherwise give every window to its first sockets.
+const TURN_BYTES: usize = 64 << 10;
+const TURN_WINDOW_BYTES: usize = 768 << 10;
 
 impl Kernel {
     pub(crate) fn is_gateway(&self, player: PlayerIndex) -> bool {
@@ -40,6 +42,8 @@ impl Kernel {
     pub(in crate::net) fn get_session_allowance(&self, request: RequestId) -> usize {
         if self.has_gateway_capacity() {
             usize::MAX
+        } else if self.has_turn(request) {
+            TURN_BYTES
         } else if self.has_third_outbound_version()
             && self.is_session_backlog_below(RESERVE_WINDOW_BYTES)
         {
@@ -47,6 +51,16 @@ impl Kernel {
         } else {
             0
         }
+    }
+
+    fn has_turn(&self, request: RequestId) -> bool {
+        let outbound = &self.network.outbound;
+        let round_bytes =
+            (2 * TURN_BYTES * outbound.connections.len()).max(RESERVE_WINDOW_BYTES) as u64;
+        self.has_third_outbound_version()
+            && self.is_session_backlog_below(TURN_WINDOW_BYTES)
+            && (outbound.connections.get(&request))
+                .is_some_and(|it| outbound.sent_stream_bytes - it.last_turn_offset >= round_bytes)
     }
 
     /// Returns whether a gateway is present, and has fewer than `byte_count` bytes to acknowledge.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{
-    CONNECTION_WINDOW_BYTES, CREDIT_BYTES, MAX_FINAL_BYTES, MatchFrame, RequestId, Target,
+    CONNECTION_WINDOW_BYTES, CREDIT_BYTES, MAX_FINAL_BYTES, MatchFrame, RequestId,
+    STREAM_RESERVE_BYTES, Target,
 };
 
 use super::{Outbound, Phase};
@@ -126,6 +127,9 @@ impl Context<'_> {
             connection.written_bytes += payload.len() as u64;
             outbound.sent_stream_bytes += payload.len() as u64;
             connection.last_write_offset = outbound.sent_stream_bytes;
+            if connection.uncredited_send_bytes > STREAM_RESERVE_BYTES {
+                connection.last_turn_offset = outbound.sent_stream_bytes;
+            }
             for segment in payload.chunks(MAX_SEGMENT_BYTES) {
                 self.send_frame(&MatchFrame::Data(request, segment));
             }

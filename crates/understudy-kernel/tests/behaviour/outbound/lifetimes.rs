@@ -218,3 +218,44 @@ fn a_reply_after_a_shutdown_of_both_directions_does_not_abort_the_upload() {
     fixture.assert_frames(&[MatchFrame::Close(FIRST)]);
     assert_eq!(fixture.machine.read_bytes(socket, 16), Err(negate_errno(ECONNRESET)));
 }
+
+#[test]
+fn the_datagrams_of_many_closed_sockets_wait_for_a_gateway() {
+    let mut fixture = Fixture::without_gateway();
+    let payloads = Vec::from_iter((0..5_000u32).map(u32::to_be_bytes));
+    for payload in &payloads {
+        let socket = fixture.open_socket(SOCK_DGRAM);
+        assert_eq!(fixture.machine.send_to(socket, payload, parse_address(BACKEND)), 4);
+        run_syscall!(fixture.machine, SYS_close, socket);
+    }
+    fixture.replace_gateway();
+    let frames = fixture.take_frames();
+    let datagrams = frames.iter().filter_map(|frame| match decode_value(frame).unwrap() {
+        MatchFrame::Data(_, payload) => Some(payload),
+        _ => None,
+    });
+    assert!(datagrams.eq(&payloads));
+}
+
+#[test]
+fn the_last_stream_of_a_poll_loop_gets_turns_beside_uploads() {
+    let mut fixture = Fixture::new();
+    let requests = [1, 2, 3, 4, 5, 6, 7].map(RequestId);
+    let sockets = requests.map(|request| fixture.establish_connection(request));
+    let (payload, mut total_bytes) = (vec![1; 1 << 18], [0; 7]);
+    for _ in 0..40 {
+        let counts = sockets.map(|socket| fixture.machine.write_bytes(socket, &payload).max(0));
+        fixture.take_frames();
+        let (player, byte_count) = (fixture.gateway, fixture.sent_byte_count);
+        fixture.machine.apply_event(Event::UpdatesAcknowledged {
+            player,
+            update_count: 0,
+            byte_count,
+        });
+        for (index, count) in counts.into_iter().enumerate() {
+            fixture.send_frame(GatewayFrame::Credit(requests[index], count as u32));
+            total_bytes[index] += count;
+        }
+    }
+    assert!(total_bytes[6] > total_bytes[0] / 16, "{total_bytes:?}");
+}
