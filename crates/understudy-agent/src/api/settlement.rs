@@ -67,7 +67,11 @@ async fn count_unrecorded_losses(state: &Arc<ApiState>) {
 /// Finds the matches that a restore of shard 0 has hidden. A restart of all agents follows each restore.
 pub async fn restore_match_pointers(state: Arc<ApiState>) {
     let arbiter = state.arbiter.create_advisory_client();
-    while let Err(error) = arbiter.restore_pointers::<MatchRecord>().await {
+    let restore_pointers = async || {
+        arbiter.assign_root_identity().await?;
+        arbiter.restore_pointers::<MatchRecord>().await
+    };
+    while let Err(error) = restore_pointers().await {
         tracing::warn!(%error, "cannot search for matches that shard 0 lacks; retrying");
         tokio::time::sleep(MAX_RETRY_DELAY).await;
     }

@@ -4,6 +4,8 @@
 //! A segment `NAME` that the run `RUN` has created has the file `NAME.RUN.sums`, with one entry for each
 //! append. Only that run appends to the segment. A later one cuts it after the last append that matches
 //! its entry, syncs it and removes the checksums. A segment without checksums is valid and never changes.
+//!
+//! Earlier releases append without checksums, so a clean exit removes those of each incomplete copy.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -78,6 +80,17 @@ pub(super) fn remove_empty_segment(path: &Path) {
         let _ = fs::remove_file(path);
         let _ = fs::remove_file(get_checksum_path(path, &RUN_NAME));
     }
+}
+
+/// Removes the checksums that this run has written in `directory`, whose segments must be synced.
+pub(super) fn remove_own_checksums(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        if name.to_str().and_then(parse_checksum_name).is_some_and(|(_, run)| run == *RUN_NAME) {
+            fs::remove_file(directory.join(name))?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the length of the prefix of `data` that `checksums` confirm.

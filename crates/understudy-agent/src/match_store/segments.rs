@@ -154,7 +154,7 @@ pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
@@ -191,7 +191,7 @@ mod tests {
     }
 
     /// Makes the files in `directory` those of an earlier run of the agent.
-    fn simulate_restart(directory: &Path) {
+    pub fn simulate_restart(directory: &Path) {
         for entry in fs::read_dir(directory).unwrap().collect::<Vec<_>>() {
             let name = entry.unwrap().file_name().into_string().unwrap();
             fs::rename(directory.join(&name), directory.join(name.replace(&*RUN_NAME, "earlier")))

@@ -11,6 +11,7 @@ use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
 
 use super::archive_files::finish_sync;
+use super::checksums::remove_own_checksums;
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
 
@@ -60,12 +61,20 @@ impl MatchStore {
         sync_directory(self.get_directory(match_id)).await
     }
 
-    /// Does the same for all matches.
+    /// Does the same for all matches before the agent exits, and removes their checksums.
     pub async fn sync_all_results(&self) -> anyhow::Result<()> {
         self.wait_for_writes(FILE_TIMEOUT).await?;
         let mut match_ids = self.exports.borrow().clone();
         match_ids.extend(self.list_incomplete_matches().await?);
-        let syncs = stream::iter(match_ids).map(|match_id| self.sync_results(match_id));
+        let syncs = stream::iter(match_ids).map(|match_id| async move {
+            self.sync_results(match_id).await?;
+            let directory = self.get_directory(match_id);
+            let removal = run_file_operation(FILE_TIMEOUT, move |_| remove_own_checksums(&directory));
+            if let Err(error) = removal.await {
+                tracing::warn!(%match_id, "cannot remove the checksums of synced results: {error:#}");
+            }
+            anyhow::Ok(())
+        });
         syncs.buffer_unordered(SYNC_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
 
@@ -110,5 +119,41 @@ impl MatchStore {
             io::Result::Ok(absent_markers.map(|(match_id, _)| match_id).collect())
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_core::replica::ArtifactKind;
+
+    use super::*;
+    use crate::match_store::segments::tests::simulate_restart;
+
+    /// Stores `writes`, exits cleanly, and returns the path of the output.
+    async fn run_agent(root: &Path, writes: &[(u64, &str)]) -> PathBuf {
+        let store = MatchStore::open_store(root.to_owned()).unwrap();
+        let path = store.get_artifact_path(MatchId(1), ArtifactKind::Console);
+        for &(offset, text) in writes {
+            store.write_checked(path.clone(), offset, text.into()).await.unwrap();
+        }
+        store.sync_all_results().await.unwrap();
+        simulate_restart(path.parent().unwrap());
+        path
+    }
+
+    #[tokio::test]
+    async fn bytes_that_release_0_2_0_appends_after_a_clean_exit_are_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = run_agent(directory.path(), &[(0, "one")]).await;
+        fs::write(&path, "onetwo").unwrap();
+        assert_eq!(crate::match_store::Segments::list_segments(&path).unwrap().get_end(), 6);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "ZO4")]
+    async fn the_only_file_that_release_0_1_0_reads_has_all_output() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = run_agent(directory.path(), &[(3, "two"), (0, "one")]).await;
+        assert_eq!(fs::read(path).unwrap(), b"onetwo", "ZO4: the copy has several segments");
     }
 }

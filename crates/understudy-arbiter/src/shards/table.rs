@@ -90,6 +90,20 @@ impl Arbiter {
         Ok(shards)
     }
 
+    /// Returns the number by which added shards name the root, and stores a random one if it has none.
+    /// Each agent calls it, so that a backup of the root has the number even before the first shard is added.
+    pub async fn assign_root_identity(&self) -> Result<u64, ArbiterError> {
+        let (root, create_call) = (&self.shards.root, || Call::new(Queue::Background));
+        if let Some(stored) =
+            read_record::<ShardIdentity>(root, create_call(), IDENTITY_NAME).await?
+        {
+            return Ok(stored.value.root_id);
+        }
+        let root_id = fastrand::u64(..);
+        let identity = ShardIdentity { store_id: root_id, root_id };
+        Ok(identity.assign_identity(root, create_call()).await?.root_id)
+    }
+
     /// Makes the etcd cluster at `endpoints` a shard, and returns its index. If it already is a shard
     /// other than the root, its endpoints are replaced. Otherwise it must have no key with the prefix.
     pub async fn add_shard(&self, endpoints: &[String]) -> Result<u8, ArbiterError> {
@@ -115,9 +129,7 @@ impl Arbiter {
                 )));
             }
         }
-        let (root_id, store_id) = (fastrand::u64(..), fastrand::u64(..));
-        let root_identity = ShardIdentity { store_id: root_id, root_id };
-        let root_id = root_identity.assign_identity(root, create_call()).await?.root_id;
+        let (root_id, store_id) = (self.assign_root_identity().await?, fastrand::u64(..));
         let stored = read_record::<ShardIdentity>(&store, create_call(), IDENTITY_NAME).await?;
         let identity = match stored {
             Some(stored) => stored.value,

@@ -112,7 +112,7 @@ pub struct Transport {
 }
 
 impl Transport {
-    /// Creates a pool that trusts the PEM `ca_certificate` alone and presents `token`.
+    /// Creates a pool that trusts only the PEM certificates in `ca_certificate` and presents `token`.
     pub fn new(ca_certificate: &str, token: &str) -> Result<Self, ClientError> {
         let tls_config = create_tls_config(ca_certificate).map_err(|error| {
             ClientError::InvalidInput(format!("ca_certificate is not a PEM certificate: {error}"))
@@ -262,7 +262,12 @@ fn describe_root_cause(error: &dyn Error) -> String {
 
 fn create_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, Box<dyn Error>> {
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(ca_certificate.as_bytes())?)?;
+    for certificate in CertificateDer::pem_slice_iter(ca_certificate.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() {
+        return Err(rustls::pki_types::pem::Error::NoItemsFound.into());
+    }
     Ok(rustls::ClientConfig::builder_with_provider(create_crypto_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use understudy_arbiter::Arbiter;
 use understudy_operator::AgentConfig;
+use understudy_protocol::records::MatchRecord;
 
 use super::cluster::parse_url;
 use crate::output::print_line;
@@ -41,7 +42,12 @@ impl ArbiterLocation {
 pub async fn run_command(command: ShardCommand) -> Result<()> {
     match command {
         ShardCommand::AddShard { arbiter, endpoints } => {
-            let shard_index = arbiter.connect_client().await?.add_shard(&endpoints).await?;
+            let arbiter = arbiter.connect_client().await?;
+            let shard_index = arbiter.add_shard(&endpoints).await?;
+            // The shard has matches if a restore of shard 0 has removed it. Another shard may be down.
+            if let Err(error) = arbiter.restore_pointers::<MatchRecord>().await {
+                eprintln!("warning: cannot search for matches that shard 0 lacks: {error}");
+            }
             print_shard(shard_index.into(), &endpoints)
         }
         ShardCommand::ListShards(arbiter) => {

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use understudy_operator::AgentConfig;
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
-use understudy_testing::wait_until;
+use understudy_testing::{expect_success, wait_until};
 
+use crate::api::{create_curl_command, load_admin_config};
 use crate::results::{MEMBER_OPTIONS, get_match_directory, kill_hosts};
 use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster};
@@ -127,4 +128,27 @@ async fn refuses_to_pair_hosts_of_different_classes() {
     cluster.expect_failure("match migrate one --to other", expected_text);
     cluster.expect_failure("host drain host-1", "of its compatibility class is 1");
     assert_eq!(cluster.get_match("one")["epoch"], 1);
+}
+
+#[test]
+fn an_agent_of_an_earlier_release_gets_only_files_that_it_can_read_again() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --env REMOVES_PERMISSIONS=1"));
+    cluster.run_command("match stop one");
+    for (forwarded_value, expected_modes) in
+        [("search", ["d--x------", "--w-------"]), ("true", ["drwx------", "-rw-------"])]
+    {
+        let mut command = create_curl_command(
+            &cluster,
+            "GET /v1/matches/one/files",
+            &load_admin_config(&cluster).token,
+        );
+        command.args(["--header", &format!("understudy-forwarded: {forwarded_value}")]);
+        command.arg("--output");
+        expect_success(command.arg(cluster.get_path("files.tar")));
+        let mut command = std::process::Command::new("tar");
+        let listing = expect_success(command.arg("-tvf").arg(cluster.get_path("files.tar")));
+        let modes = listing.lines().filter(|line| line.contains("/saves")).map(|line| &line[..10]);
+        assert_eq!(modes.collect::<Vec<_>>(), expected_modes, "{listing}");
+    }
 }

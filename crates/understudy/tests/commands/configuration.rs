@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use understudy_operator::AgentConfig;
+use understudy_operator::{AdminConfig, AgentConfig};
 use understudy_testing::{expect_failure, expect_success};
 
 use crate::support::{TestCluster, create_command};
@@ -151,4 +151,21 @@ fn a_match_cannot_read_the_target_of_a_linked_credential() {
     };
     understudy_testing::wait_until(has_listed, crate::support::TIMEOUT);
     assert!(!listing.contains("cluster.key"), "{listing}");
+}
+
+#[test]
+fn a_client_trusts_each_authority_in_its_ca_certificate() {
+    let cluster = TestCluster::start_cluster("--hosts 1");
+    cluster.run_command(
+        "cluster init --output-dir other --etcd http://127.0.0.1:2379 --host game,rack,127.0.0.1",
+    );
+    let path = cluster.get_path("cluster/admin.toml");
+    let mut config = AdminConfig::load_file(&path).unwrap();
+    let own = config.ca_certificate.clone();
+    let other = fs::read_to_string(cluster.get_path("other/authority/ca.pem")).unwrap();
+    for certificates in [format!("{other}{own}"), format!("{own}{other}")] {
+        config.ca_certificate = certificates;
+        config.save_file(&path).unwrap();
+        cluster.run_command("host list");
+    }
 }

@@ -8,6 +8,7 @@
 // It first prints $PADDING_BYTES spaces, if that is set. It listens after $LISTEN_DELAY_SECONDS.
 // Each tick counts to $WORK_COUNT. It exits after $TICK_COUNT ticks.
 // On SIGUSR2 it reads $OPEN_PATH. With $DRIFTS, the numbers differ between its processes.
+// With $REMOVES_PERMISSIONS, its saved file and directory are unreadable.
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -56,6 +57,8 @@ int main(int argument_count, char **arguments) {
     if (getenv("PADDING_BYTES")) printf("%*s", atoi(getenv("PADDING_BYTES")), "");
     mkdir("saves", 0755);
     write_file("saves/greeting.txt", getenv("GREETING") ? getenv("GREETING") : "none");
+    if (getenv("REMOVES_PERMISSIONS") && (chmod("saves/greeting.txt", 0200) || chmod("saves", 0100)))
+        abort();
     if (getenv("LISTEN_DELAY_SECONDS")) sleep((unsigned)atoi(getenv("LISTEN_DELAY_SECONDS")));
 
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};

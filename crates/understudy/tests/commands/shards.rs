@@ -9,12 +9,13 @@ use tempfile::TempDir;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use understudy_arbiter::Arbiter;
 use understudy_arbiter::ArbiterConfig;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_operator::AgentConfig;
 use understudy_operator::gateway::GatewayConfig;
 use understudy_protocol::gateway::GatewayRecord;
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::records::{MatchRecord, StoredRecord};
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 use crate::api::create_curl_command;
@@ -187,4 +188,41 @@ async fn readiness_fails_under_a_space_alarm_and_without_a_registration() {
         std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 503")
     };
     wait_until(is_gateway_unready, TIMEOUT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_is_added_again_after_a_restore_of_shard_0_from_before_its_addition() {
+    /// Any record under `shards/`.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct ShardRecord(serde_json::Value);
+    impl StoredRecord for ShardRecord {
+        const KEY_PREFIX: &'static str = "shards/";
+    }
+
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let start_etcd = || LocalEtcd::start_cluster(options.clone());
+    let (root, restored_root, shard) =
+        tokio::try_join!(start_etcd(), start_etcd(), start_etcd()).unwrap();
+    let cluster =
+        TestCluster::start_cluster(&format!("--hosts 2 --etcd {}", root.get_endpoints()[0]));
+    cluster.start_match("one", "");
+    cluster.run_command("match stop one");
+    let arbiter = cluster.connect_arbiter().await;
+    let read_identity = async || arbiter.get_record::<ShardRecord>("identity").await.unwrap();
+    understudy_testing::wait_until_async(async || read_identity().await.is_some(), TIMEOUT).await;
+    let config = fs::read_to_string(cluster.get_path("cluster/hosts/host-1/agent.toml")).unwrap();
+    let config = config.replace(&root.get_endpoints()[0], &restored_root.get_endpoints()[0]);
+    fs::write(cluster.get_path("restored.toml"), config).unwrap();
+    let config = AgentConfig::load_file(cluster.get_path("restored.toml")).unwrap();
+    let restored = Arbiter::connect_client(&config.arbiter).await.unwrap();
+    restored.put_record("identity", &read_identity().await.unwrap().value).await.unwrap();
+
+    let add_shard = format!("cluster add-shard --etcd {}", shard.get_endpoints()[0]);
+    cluster.run_command(&format!("{add_shard} {AGENT_CONFIG}"));
+    let mut record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap().value;
+    record.descriptor.arbiter_shard = 1;
+    arbiter.compare_and_swap("two", Default::default(), &record).await.unwrap();
+
+    cluster.run_command(&format!("{add_shard} --agent-config restored.toml"));
+    assert!(restored.get_record::<MatchRecord>("two").await.unwrap().is_some());
 }

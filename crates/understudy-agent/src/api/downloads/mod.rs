@@ -4,6 +4,7 @@ mod archives;
 mod chunks;
 mod copies;
 mod limits;
+mod permissions;
 mod repairs;
 mod sources;
 mod verification;
@@ -86,6 +87,7 @@ pub(super) async fn download_files(
     State(state): SharedState,
     PathName(name): PathName,
     IsForwarded(is_forwarded): IsForwarded,
+    headers: HeaderMap,
     UrlQuery(query): UrlQuery<MatchQuery>,
 ) -> ApiResult<Response> {
     let view = state.read_match(&name, query.id.as_deref()).await?;
@@ -106,6 +108,9 @@ pub(super) async fn download_files(
         if view.get_record().end.is_some() {
             result = open_archive(&view).await;
         }
+    }
+    if headers.get(FORWARDED_HEADER).is_some_and(|it| it != FORWARDED_SEARCH_VALUE) {
+        result = result.map(permissions::add_owner_permissions);
     }
     let archive = permit.stream_body(result?);
     Ok(([(CONTENT_TYPE, "application/x-tar")], archive).into_response())

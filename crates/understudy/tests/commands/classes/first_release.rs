@@ -17,7 +17,7 @@ use understudy_operator::api::SignalRequest;
 use understudy_operator::client::transport::{ApiRequest, Transport};
 use understudy_operator::credentials::HostCredentials;
 use understudy_operator::{AgentConfig, ApiClient};
-use understudy_testing::wait_until;
+use understudy_testing::{expect_success, wait_until};
 
 use crate::api::load_admin_config;
 use crate::support::{TIMEOUT, TestCluster, get_text};
@@ -175,4 +175,19 @@ async fn the_unit_stops_an_agent_of_the_first_release_only_after_its_drain() {
     agent.has_drain_target.store(true, Ordering::Relaxed);
     wait_until(|| child.try_wait().unwrap().is_some(), TIMEOUT);
     assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn a_downgrade_to_the_first_release_keeps_the_stop_timeout_of_the_running_agent() {
+    let root = tempfile::tempdir().unwrap();
+    let unit_directory = root.path().join("run/systemd/system");
+    std::fs::create_dir_all(&unit_directory).unwrap();
+    let read_override = |next_version| {
+        let mut command = std::process::Command::new("sh");
+        command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/prerm"));
+        expect_success(command.args(["upgrade", next_version]).env("DPKG_ROOT", root.path()));
+        std::fs::read_to_string(unit_directory.join("understudy.service.d/downgrade.conf")).ok()
+    };
+    assert_eq!(read_override("0.2.0"), None);
+    assert_eq!(read_override("0.1.0").unwrap(), "[Service]\nTimeoutStopSec=infinity\n");
 }
