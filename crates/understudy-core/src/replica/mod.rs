@@ -589,10 +589,11 @@ impl Replica {
 
     /// Returns the advisory status of the match. Its history has only the report of the predecessor.
     pub fn get_status(&self) -> MatchStatus {
+        let [spare_host, second_spare_host] = self.list_status_spare_hosts();
         MatchStatus {
             id: self.descriptor.id,
             epoch: self.epoch,
-            spare_host: self.get_spare().filter(|it| it.is_ready).map(|it| it.host.name.clone()),
+            spare_host,
             memory_drift_step: self
                 .role
                 .get_backup_progress()
@@ -617,8 +618,7 @@ impl Replica {
                 .collect(),
             unreachable_ports: self.execution.metadata.unreachable_ports.clone(),
             overload: self.sequencer.overload_monitor.get_report().cloned(),
-            second_spare_host: (self.provisioning.published_second_spare.as_ref())
-                .map(|location| location.host.name.clone()),
+            second_spare_host,
             former_spare_hosts: Vec::new(),
         }
     }

@@ -2,6 +2,7 @@
 //! replacement is ready, so a host that returns from a pause first is simply used again.
 
 mod second_spare;
+mod third_rack;
 
 use std::task::Poll;
 use std::time::Duration;
@@ -69,8 +70,8 @@ pub(super) struct Provisioning {
     pub next_search_at: HostTime,
     /// No search for a second spare readmits a host that has failed earlier than this.
     pub next_forgiveness_at: HostTime,
-    /// No search for a third rack starts earlier, while the match has a spare.
-    pub next_rack_search_at: HostTime,
+    /// The time of the next search for a third rack, if one has failed since the first spare was last in such a rack.
+    pub next_rack_search_at: Option<HostTime>,
     /// The hosts that have refused a second spare since the search began. On overflow the oldest is forgotten.
     pub refusing_agents: Vec<AgentId>,
     /// The choice of the spare that receives the snapshot of a repair.

@@ -18,6 +18,7 @@ const PUBLICATION_LIMIT: Time = SECOND / 2;
 impl World {
     /// Notes the spares of the replica in `slot`, if it is a primary whose backup knows that both are ready.
     pub fn observe_spares(&mut self, slot: usize) {
+        self.record_result(self.check_listed_spare(slot));
         let (replica, match_index) = (self.slots[slot].get_replica(), self.slots[slot].match_index);
         if replica.is_protected() && replica.is_spare_settled() && !replica.lacks_second_spare() {
             let history = &mut self.matches[match_index].history;
@@ -36,6 +37,33 @@ impl World {
                 }
             }
         }
+    }
+
+    /// Checks that a status lists no spare in the rack of a member while a third rack has an intact host.
+    /// It applies to scenarios with only permanent crashes, since other faults can hide that host.
+    fn check_listed_spare(&self, slot: usize) -> Result<(), Violation> {
+        let replica = self.slots[slot].get_replica();
+        let (Some(spare), Some(backup)) = (replica.get_spare(), replica.get_peer()) else {
+            return Ok(());
+        };
+        let racks = [&self.get_agent(self.slots[slot].host).identity.rack, &backup.host.rack];
+        let mut agents = self.hosts.iter().flat_map(|host| &host.agent);
+        check!(
+            replica.get_role() != Role::Primary
+                || !racks.contains(&&spare.host.rack)
+                || self
+                    .scenario
+                    .faults
+                    .iter()
+                    .any(|it| it.fault != Fault::Crash || it.duration > 0)
+                || agents.all(|agent| racks.contains(&&agent.identity.rack))
+                || !replica.is_protected()
+                || replica.get_status().spare_host.is_none(),
+            SeparateRacks,
+            "the status lists the spare on {}, in the rack of a member",
+            spare.host.name
+        );
+        Ok(())
     }
 
     /// Returns whether a command of the operator has chosen the host of the backup in `record`.

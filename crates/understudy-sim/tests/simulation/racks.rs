@@ -124,6 +124,27 @@ fn spare_returns_to_a_third_rack_that_has_no_room_for_a_second_spare() {
     });
 }
 
+/// `Property::SeparateRacks` checks the status. With three racks, the second spare is in that of a member.
+#[test]
+fn status_lists_no_inherited_spare_in_the_rack_of_a_member() {
+    for target in [Primary, Backup, Spare] {
+        run_variants(6, &[plan_fault(SETTLED_TIME, target, Fault::Crash, 0)], |it| {
+            (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Auto);
+        });
+    }
+}
+
+#[test]
+fn match_with_two_spares_in_the_racks_of_its_members_copies_to_a_third_rack() {
+    let mut faults = Vec::from([2, 5].map(|host| plan_fault(0, Host(host), Fault::Cordon, 4_000)));
+    // The run continues until the next search and its copy are complete.
+    faults.push(plan_fault(12_000, Primary, Fault::StallTransfers, 0));
+    let outcomes = run_variants(6, &faults, |it| {
+        (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Auto);
+    });
+    assert_each(&outcomes, |it| it.spare_host.is_some_and(|host| host % 3 == 2));
+}
+
 /// `Property::Recovery` requires a second spare, since four hosts would accept one.
 #[test]
 fn host_that_refuses_a_second_spare_is_skipped_although_it_has_the_only_free_rack() {

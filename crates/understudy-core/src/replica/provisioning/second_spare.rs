@@ -17,7 +17,7 @@ use crate::replica::environment::{Environment, TransferKind};
 use crate::replica::rack_preference::is_separate_host;
 use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
-use crate::replica::timeouts::{RACK_SEARCH_INTERVAL, SPARE_REPLACEMENT_DELAY};
+use crate::replica::timeouts::SPARE_REPLACEMENT_DELAY;
 
 /// The mean interval at which a primary looks for a host of its cell with room for its second spare.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -122,6 +122,9 @@ impl Replica {
         self.dismiss_replaced_spares(context, |environment, spare| {
             environment.is_draining(spare.host.agent)
         });
+        if self.provide_third_rack_spare(context, first_agent) {
+            return;
+        }
         let second = (self.spares.spares.iter())
             .filter(|spare| spare.is_second && spare.is_replaying() && spare.is_responsive())
             .filter(|spare| !context.environment.is_draining(spare.host.agent))
@@ -133,18 +136,8 @@ impl Replica {
                 self.dismiss_replaced_spares(context, |_, it| !agents.contains(&it.host.agent));
             }
             self.cancel_transfer(context.environment);
-        } else if !self.continue_second_copy(context, first_agent) {
+        } else if !self.continue_second_copy(context) {
             self.start_second_copy(context, first_agent);
-        }
-    }
-
-    /// Returns the kind of a copy to `host`. One that gives the match its third rack replaces the first spare.
-    fn choose_copy_kind(&self, first_agent: AgentId, host: &HostIdentity) -> TransferKind {
-        let has_third_rack = (self.spares.spares.iter())
-            .any(|spare| spare.host.agent == first_agent && self.is_in_third_rack(&spare.host));
-        match !has_third_rack && self.is_in_third_rack(host) {
-            true => TransferKind::Background,
-            false => TransferKind::SecondSpare,
         }
     }
 
@@ -152,12 +145,11 @@ impl Replica {
     fn continue_second_copy<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
-        first_agent: AgentId,
     ) -> bool {
         let Some(transfer) = &self.provisioning.transfer else { return false };
         let host = &transfer.target.host;
         // A copy that still waits must not keep the priority of a first spare.
-        let has_suitable_kind = transfer.kind == self.choose_copy_kind(first_agent, host)
+        let has_suitable_kind = transfer.kind == TransferKind::SecondSpare
             || (transfer.kind == TransferKind::Background && transfer.has_started());
         let is_useful = has_suitable_kind
             && !context.environment.is_draining(host.agent)
@@ -168,19 +160,21 @@ impl Replica {
         is_useful
     }
 
+    /// Returns the time before which a match with a ready spare starts no further copy.
+    pub(super) fn get_earliest_copy_time(&self) -> HostTime {
+        (self.spares.spares.iter().filter_map(|spare| spare.unresponsive_since))
+            .map(|time| time + SPARE_REPLACEMENT_DELAY)
+            .fold(self.provisioning.next_attempt_at, HostTime::max)
+    }
+
     fn start_second_copy<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
         first_agent: AgentId,
     ) {
-        let failure_times = self.spares.spares.iter().filter_map(|spare| spare.unresponsive_since);
-        let start_at = (failure_times.map(|time| time + SPARE_REPLACEMENT_DELAY))
-            .chain([self.provisioning.next_search_at])
-            .fold(self.provisioning.next_attempt_at, HostTime::max);
+        let start_at = self.get_earliest_copy_time().max(self.provisioning.next_search_at);
         // The member that a move replaces becomes a spare without a copy.
-        if self.migration_plan.as_ref().is_some_and(|plan| plan.target.is_some())
-            || !context.is_due(start_at)
-        {
+        if self.has_migration_target() || !context.is_due(start_at) {
             return;
         }
         let reusable_host = self.spares.find_pages(|_| true).map(|spare| spare.host.clone());
@@ -197,8 +191,7 @@ impl Replica {
                 context.now + SEARCH_INTERVAL.mul_f32(0.5 + self.random.f32());
             return context.wake_at(self.provisioning.next_search_at);
         };
-        let kind = self.choose_copy_kind(first_agent, &host);
-        self.start_transfer(context, host, kind);
+        self.start_transfer(context, host, TransferKind::SecondSpare);
     }
 
     fn choose_second_host<E: Environment>(
@@ -209,35 +202,12 @@ impl Replica {
         let first = self.spares.find_by_host(first_agent)?;
         first.was_placed_as_second = false;
         let first_host = first.host.clone();
-        if !self.is_in_third_rack(&first_host)
-            && let Some(host) = self.choose_third_rack_host(context)
-        {
-            return Some(host);
-        }
         let hosts = [&self.identity.host, &self.get_peer()?.host, &first_host];
         let mut request = self.create_placement_request(context.now, Purpose::SecondSpare, &hosts);
         request.exclude_agents.extend(&self.provisioning.refusing_agents);
         let host = context.environment.choose_host(&request);
         if host.is_none() {
             self.provisioning.refusing_agents.clear();
-        }
-        host
-    }
-
-    /// Returns a host for a copy that becomes the first spare, so the limits of a second one do not apply.
-    fn choose_third_rack_host<E: Environment>(
-        &mut self,
-        context: &mut AdvanceContext<'_, E>,
-    ) -> Option<HostIdentity> {
-        if context.now < self.provisioning.next_rack_search_at {
-            return None;
-        }
-        let hosts = [&self.identity.host, &self.get_peer()?.host];
-        let request = self.create_placement_request(context.now, Purpose::ThirdRackSpare, &hosts);
-        let host = context.environment.choose_host(&request);
-        // A search that fails has examined the whole fleet.
-        if host.is_none() {
-            self.provisioning.next_rack_search_at = context.now + RACK_SEARCH_INTERVAL;
         }
         host
     }
