@@ -148,8 +148,8 @@ impl LoadTracker {
         })
     }
 
-    /// Reserves memory beyond the capacity, for the successor of a member on this host. Both exist only
-    /// until the claim. Returns `None` unless twice the memory of `process` is available.
+    /// Reserves memory beyond the capacity, for the successor of a member or candidate on this host. Both
+    /// exist only until the claim. Returns `None` unless twice the memory of `process` is available.
     pub fn reserve_successor(
         self: &Arc<Self>,
         memory_bytes: u64,

@@ -112,10 +112,16 @@ async fn acquire_process(
             slots.iter_mut().map(|slot| &mut *slot.replica),
         )?;
         let has_member = slots.iter().any(|slot| slot.replica.get_peer().is_some());
+        // Like a member, the candidate of a silent leader leaves only after the claim of this repair.
+        let has_candidate = transfer.kind == TransferKind::Foreground
+            && matches!(&slots[..], [slot] if slot.replica.is_candidate());
         let retired = slots.into_iter().find(|slot| slot.replica.get_completion().is_some());
-        Ok::<_, Refusal>((has_member, retired.map(|mut slot| slot.watch_removal())))
+        Ok::<_, Refusal>((
+            has_member || has_candidate,
+            retired.map(|mut slot| slot.watch_removal()),
+        ))
     });
-    let (has_member, removal) = check_slots.await?;
+    let (is_successor, removal) = check_slots.await?;
     if let Some(removal) = removal {
         let _ = removal.await;
     }
@@ -134,7 +140,7 @@ async fn acquire_process(
         };
         let reservation = reservation
             .or_else(|| {
-                has_member.then(|| host.load.reserve_successor(memory_bytes, process_load))?
+                is_successor.then(|| host.load.reserve_successor(memory_bytes, process_load))?
             })
             .context("the host has no memory left")?;
         let hosted = HostedProcess::new(runtime.spawn_process(host).await?, reservation);

@@ -19,8 +19,8 @@ use super::preview::Preview;
 use super::replay::Replay;
 use super::role::{BackupState, Leader, Peer, RoleState, SpareState, Upstream};
 use super::timeouts::{
-    KEEPALIVE_INTERVAL, LEADER_TIMEOUT, MAX_POLL_INTERVAL, NOTICE_INTERVAL, ORPHAN_LIFETIME,
-    SEALED_PEER_TIMEOUT,
+    CANDIDACY_POLL_DELAY, KEEPALIVE_INTERVAL, LEADER_TIMEOUT, MAX_POLL_INTERVAL, NOTICE_INTERVAL,
+    ORPHAN_LIFETIME, SEALED_PEER_TIMEOUT,
 };
 use super::{Replica, ReplicaContext};
 use crate::detector::PeerHealth;
@@ -269,7 +269,7 @@ impl Replica {
         None
     }
 
-    /// Lets a spare whose leaders are silent find out whether it has been named, and offer itself. A
+    /// Lets a spare whose leaders are silent or slow find out whether it has been named, and offer itself. A
     /// candidate never discards itself on a timeout, since a claim that names it may still take effect.
     pub(super) fn watch_leaders<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let sender = self.get_sender();
@@ -300,6 +300,9 @@ impl Replica {
                 context.environment.get_health(it.host.agent) != PeerHealth::Alive
             });
         let is_silent = is_leader_lost || context.is_due(state.heard_at + LEADER_TIMEOUT);
+        // The leader may have lost the arbiter between its claim and the reply.
+        let overdue_since = (state.candidacy.get_start_time())
+            .filter(|since| self.epoch > Epoch(0) && context.is_due(*since + CANDIDACY_POLL_DELAY));
         if (is_silent || leader.is_none()) && has_process && context.is_due(state.next_offer_at) {
             state.next_offer_at =
                 context.now + (silence / 16).clamp(NOTICE_INTERVAL, MAX_POLL_INTERVAL);
@@ -308,6 +311,8 @@ impl Replica {
         }
         if is_silent {
             self.poll_record(context, silence);
+        } else if let Some(since) = overdue_since {
+            self.poll_record(context, context.now - since);
         }
     }
 

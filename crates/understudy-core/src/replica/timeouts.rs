@@ -183,6 +183,10 @@ pub(super) const EXCLUSION_TIME: Duration = Duration::from_secs(5);
 pub(super) const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(16);
 
+/// A candidate reads the record after this long even if it hears its leaders. Nearly all claims of a
+/// rack are decided sooner, so these reads do not delay them.
+pub(super) const CANDIDACY_POLL_DELAY: Duration = from_milliseconds(800);
+
 /// A spare whose leaders are silent for this long reads the record and offers itself to the members.
 pub(super) const LEADER_TIMEOUT: Duration = from_milliseconds(400);
 

@@ -1,9 +1,9 @@
 //! A match whose members both live is not sealed while the arbiter cannot store a claim.
 
-use understudy_sim::scenario::Fault;
-use understudy_sim::scenario::Target::{Backup, Primary};
+use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
+use understudy_sim::scenario::{Direction, Fault, Impairment, Remote, Stage};
 
-use crate::plans::{PAIR_PARTITION, START, plan_fault};
+use crate::plans::{PAIR_PARTITION, START, aim_fault, plan_fault};
 use crate::variants::{assert_freeze, assert_reconfigurations, run_faults};
 
 const OUTAGE_START: u64 = START + 1_000;
@@ -57,4 +57,18 @@ fn takeover_follows_once_the_arbiter_writes_again() {
         plan_fault(OUTAGE_START + 1_000, Primary, Fault::Crash, 0),
     ];
     assert_reconfigurations(&run_faults(4, &faults), 1);
+}
+
+#[test]
+fn named_backup_takes_over_from_a_claimant_that_loses_the_arbiter_before_the_reply() {
+    let partition = Fault::Network(Remote::Arbiter, Direction::Inbound, Impairment::PARTITION);
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START, target, Fault::Crash, 0),
+            aim_fault(Stage::ClaimSent, Seeder, partition, 10_000),
+        ];
+        let outcomes = run_faults(5, &faults);
+        assert_freeze(&outcomes, 3_000);
+        assert_reconfigurations(&outcomes, 2);
+    }
 }

@@ -4,10 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use rustix::process::Signal;
-use understudy_operator::AgentConfig;
-use understudy_testing::{enter_network_namespace, expect_success, wait_until};
+use rustix::process::{Signal, kill_process};
+use understudy_operator::{AgentConfig, ApiClient};
+use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
+use crate::api::load_admin_config;
+use crate::results::kill_hosts;
 use crate::support::{EXECUTABLE, TIMEOUT, TestCluster};
 
 const MEMBERS: &str = "--primary-host host-1 --backup-host host-2 --spare replay";
@@ -51,6 +53,10 @@ fn start_cluster_with_file() -> (TestCluster, PathBuf) {
 
 /// Drops the TCP packets to the peer addresses of `hosts`.
 fn block_peer_links(cluster: &TestCluster, hosts: &[&str]) {
+    block_peer_packets(cluster, hosts, "tcp");
+}
+
+fn block_peer_packets(cluster: &TestCluster, hosts: &[&str], protocol: &str) {
     let mut rules =
         "add table ip test; add chain ip test input { type filter hook input priority 0; }"
             .to_owned();
@@ -59,7 +65,7 @@ fn block_peer_links(cluster: &TestCluster, hosts: &[&str]) {
             AgentConfig::load_file(cluster.get_path(format!("cluster/hosts/{host}/agent.toml")));
         let address = config.unwrap().peer_address;
         rules += &format!(
-            "; add rule ip test input ip daddr {} tcp dport {} drop",
+            "; add rule ip test input ip daddr {} {protocol} dport {} drop",
             address.ip(),
             address.port()
         );
@@ -119,4 +125,33 @@ fn a_stalled_download_does_not_fail_that_from_another_host() {
     let log = read_log();
     // A fetch that joins the stalled download fails at each retry. A busy machine can fail one.
     assert!(log.matches("nor host host-2 advanced").count() <= 1, "{log}");
+}
+
+#[tokio::test]
+async fn a_takeover_needs_no_capacity_beside_the_candidate_of_the_dead_primary() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 500ms");
+    let options = "--primary-host host-1 --backup-host host-2 --spare pages --memory 256MiB";
+    cluster.start_match("one", options);
+    cluster.run_command("cluster up --state-dir cluster --hosts 3 --memory-capacity 384MiB");
+    wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
+
+    // The primary gives host-3 steps that the backup lacks, and cannot claim the next epoch.
+    kill_process(cluster.read_pid("arbiter"), Signal::STOP).unwrap();
+    block_peer_packets(&cluster, &["host-2"], "udp");
+    cluster.signal_host("host-2", Signal::STOP);
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.drain(..2);
+    let client = ApiClient::new(&config).unwrap();
+    let has_candidate = async || {
+        client.list_replicas("host-3").await.unwrap().iter().any(|it| it.role == "candidate")
+    };
+    wait_until_async(has_candidate, TIMEOUT).await;
+    kill_hosts(&cluster, &["host-1"]);
+    expect_success(Command::new("nft").arg("flush ruleset"));
+    kill_process(cluster.read_pid("arbiter"), Signal::CONT).unwrap();
+    cluster.signal_host("host-2", Signal::CONT);
+    wait_until(|| cluster.get_match("one")["primary"] == "host-2", TIMEOUT);
 }
