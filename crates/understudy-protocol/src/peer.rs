@@ -120,6 +120,8 @@ pub struct Append<'a> {
     pub committed_step: Step,
     /// The step after which the leader keeps the records for spares. A backup keeps the same ones.
     pub retained_step: Step,
+    /// The step whose digest a drift vote needs.
+    pub disputed_step: Option<Step>,
     /// What the receiver is to the leader.
     pub role: FollowerRole,
     /// The lease that the leader asks for.
@@ -228,6 +230,8 @@ pub struct Acknowledgement {
     /// One byte of the running digest after each of the latest steps, at the index `step % 32`. It
     /// locates the first differing step.
     pub recent_checks: [u8; RECENT_CHECK_COUNT],
+    /// The `disputed_step` of the latest [`Append`] and the running digest after it, if a later step has run.
+    pub disputed_digest: Option<(Step, OutputDigest)>,
     /// The step of the latest memory digest, and a chained hash of all memory digests up to it.
     pub memory_digest: Option<(Step, u64)>,
     /// The latest lease request, which is hereby granted.

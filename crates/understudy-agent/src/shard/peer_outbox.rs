@@ -223,6 +223,7 @@ mod tests {
             urgency: Default::default(),
             committed_step: Step(u64::MAX),
             retained_step: Step(u64::MAX),
+            disputed_step: Some(Step(u64::MAX)),
             role: FollowerRole::Backup,
             lease: LeaseTerm { requested_at: HostTime(u64::MAX), duration: Duration::MAX },
             match_time: GuestTime(u64::MAX),

@@ -143,6 +143,7 @@ impl Replica {
             log: &self.log,
             last_step: self.execution.submitted_step,
             committed_step: self.execution.metadata.committed_step,
+            disputed_step: None,
             role: FollowerRole::Backup,
             pacing: Pacing::OnOutput,
             needs_answer,
@@ -201,9 +202,11 @@ impl Replica {
             log: &self.log,
             last_step: sealed_step.unwrap_or(match self.role {
                 RoleState::Backup(_) => self.execution.submitted_step,
-                _ => self.get_disputed_step().unwrap_or(committed_step),
+                _ => (self.get_disputed_step().or_else(|| self.find_shared_overdue_step()))
+                    .unwrap_or(committed_step),
             }),
             committed_step,
+            disputed_step: self.get_disputed_step(),
             role: if is_stable { FollowerRole::Spare } else { FollowerRole::Candidate },
             pacing: if is_stable { Pacing::Batched } else { Pacing::Immediate },
             needs_answer: false,

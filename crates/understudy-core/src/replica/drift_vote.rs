@@ -9,13 +9,15 @@
 //! failover has just replaced counts as such a spare; see [`former_members`].
 //!
 //! A timeout makes the state of the primary permanent, so it runs only while it could end a freeze.
-//! A primary that may be in an endless loop does not win by it; see [`overruns`].
+//! A primary that may be in an endless loop does not win by it; see [`overruns`]. Nor does one
+//! whose backup fails after it has won; see [`winners`].
 
 mod former_members;
 mod long_steps;
 mod older_spares;
 mod overruns;
 mod voters;
+mod winners;
 
 use std::task::Poll;
 use std::time::Duration;
@@ -78,6 +80,8 @@ pub(super) struct DriftVote {
     is_backup_contradicted: bool,
     /// Whether the wait for the spares has ended, and none has confirmed the backup.
     is_unconfirmed: bool,
+    /// Whether the backup has won, and has not taken over within `DRIFT_TAKEOVER_TIMEOUT`.
+    is_takeover_overdue: bool,
     /// Whether a migration has changed `verdict`. That happens once.
     has_offered_hand_over: bool,
     /// The choice among the spares that have the result of the backup.
@@ -128,10 +132,13 @@ impl Difference {
         {
             *self = Self::Memory(latest.0, latest.1);
         }
-        // A former member may have passed the step. The backup gets the same records, and follows.
-        if let Self::Output(step, _) = *self
+        // A former member may have passed the step. Until it reports its digest there, the backup may follow it.
+        if let Self::Output(step, digest) = *self
             && spare.executed_step > step
         {
+            if let Some((_, spare_digest)) = spare.disputed_digest.filter(|it| it.0 == step) {
+                return Some(spare_digest == digest);
+            }
             if backup.executed_step < spare.executed_step {
                 return None;
             }
@@ -292,6 +299,10 @@ impl Replica {
             }
             _ if has_crashed => Verdict::Pending,
             Tally::BackupConfirmed(_) => Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT),
+            _ if self.role.get_backup_progress().is_some_and(|it| it.is_vote_winner) => {
+                vote.is_unconfirmed = true;
+                Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT)
+            }
             Tally::Incomplete | Tally::AwaitingFormerMember if !vote.is_unconfirmed => {
                 Verdict::Pending
             }
@@ -338,6 +349,7 @@ impl Replica {
                     is_awaiting_former_member: false,
                     is_backup_contradicted: false,
                     is_unconfirmed: false,
+                    is_takeover_overdue: false,
                     has_offered_hand_over: false,
                     preference: RackPreference::default(),
                 })
@@ -359,6 +371,7 @@ impl Replica {
             };
             vote.timer.take_if(|_| vote.verdict != Verdict::Pending);
         }
+        self.update_vote_winners(&vote);
         if let RoleState::Primary(state) = &mut self.role {
             state.drift_vote = Some(vote);
         }
@@ -434,7 +447,9 @@ impl Replica {
                     && let Some(backup) =
                         state.progress.get_acknowledgement().filter(|it| !it.is_blocked)
                     && (backup.was_interrupted
-                        || (vote.is_unconfirmed && !vote.has_offered_hand_over)
+                        || (vote.is_unconfirmed
+                            && !vote.has_offered_hand_over
+                            && backup_step >= self.execution.get_executed_step())
                         || self.list_voters().any(Spare::is_responsive))
                 {
                     timeout = timeout.max(FIRST_DRIFT_VOTE_TIMEOUT);
@@ -470,6 +485,10 @@ impl Replica {
         // A spare needs that long at half speed. One on a failed host does not work on its backlog.
         let is_backlog_running = voter_step.is_some() || vote.verdict != Verdict::Pending;
         let allowance = if is_backlog_running { 2 * timer.backlog } else { Duration::ZERO };
-        timer.measure_time(context, &mut self.arbiter) >= timeout + allowance
+        let elapsed = timer.measure_time(context, &mut self.arbiter).saturating_sub(allowance);
+        vote.is_takeover_overdue =
+            vote.verdict != Verdict::Pending && elapsed >= DRIFT_TAKEOVER_TIMEOUT;
+        elapsed >= timeout
+            && (elapsed >= FIRST_DRIFT_VOTE_TIMEOUT || !self.can_winner_replace_backup())
     }
 }

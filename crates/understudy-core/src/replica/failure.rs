@@ -27,6 +27,9 @@ pub(super) const LAG_EVIDENCE: &str = "primary_lagging";
 
 pub(super) const BACKUP_LAG_EVIDENCE: &str = "backup_lagging";
 
+/// The evidence against a backup that has won a vote. Only the spare that has confirmed it may replace it.
+pub(super) const TAKEOVER_EVIDENCE: &str = "takeover_overdue";
+
 /// A reason to replace the other member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct ReplacementReason {
@@ -99,6 +102,8 @@ impl Replica {
             Some("host_failed")
         } else if peer.get_replacement_request(context).is_some_and(|request| request.is_stalled) {
             Some("replica_stalled")
+        } else if self.should_winner_replace_backup() {
+            Some(TAKEOVER_EVIDENCE)
         } else if let Some(sealed_at) = peer.sealed_at {
             // An outvoted primary competes with the claim of its backup only after the timeout of the vote.
             let is_outvoted = matches!(self.get_drift_verdict(), Some(Verdict::PrimaryDrifted(_)));

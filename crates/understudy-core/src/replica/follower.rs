@@ -59,6 +59,7 @@ pub(super) struct LeaderState<'a> {
     /// The last step that the follower may be given.
     pub last_step: Step,
     pub committed_step: Step,
+    pub disputed_step: Option<Step>,
     pub role: FollowerRole,
     pub pacing: Pacing,
     /// Whether the leader waits for an answer even if the follower has all records.
@@ -85,6 +86,8 @@ pub(super) struct FollowerProgress {
     pub verified_step: Step,
     /// Whether the digests have been equal at least once.
     is_confirmed: bool,
+    /// Whether it has confirmed the backup in a drift vote. It is then valid up to `verified_step` despite a later difference.
+    pub is_vote_winner: bool,
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
@@ -136,6 +139,7 @@ impl FollowerProgress {
             acknowledgement: None,
             verified_step: position.step,
             is_confirmed: false,
+            is_vote_winner: false,
             drift_step: None,
             memory_drift_step: None,
             memory_verified_step: None,
@@ -193,7 +197,17 @@ impl FollowerProgress {
 
     /// Returns whether the follower has reproduced the local digest at `step` or later.
     pub fn has_confirmed(&self, step: Step) -> bool {
-        self.is_confirmed && self.drift_step.is_none() && self.verified_step >= step
+        self.is_confirmed
+            && (self.drift_step.is_none() || self.is_vote_winner)
+            && self.verified_step >= step
+    }
+
+    /// Notes that this spare has the output digest of the backup at a step after `verified_step`, up to which
+    /// that backup is verified. Digests are chained, so the spare has the local one at `verified_step`.
+    pub fn inherit_verification(&mut self, verified_step: Step) {
+        // The spare may have started at a later step, at which it differs.
+        self.verified_step = verified_step;
+        self.is_confirmed = true;
     }
 
     /// Returns whether its output or its memory is known to differ.
@@ -518,6 +532,7 @@ impl FollowerProgress {
                 false => Step(0),
             },
             retained_step: leader.log.get_start().step,
+            disputed_step: leader.disputed_step,
             role: leader.role,
             lease: LeaseTerm {
                 requested_at: now,

@@ -15,7 +15,7 @@ use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::drift_vote::OverrunDetector;
 use super::environment::{Action, Environment};
-use super::failure::{BACKUP_LAG_EVIDENCE, LAG_EVIDENCE, ReplacementReason};
+use super::failure::{BACKUP_LAG_EVIDENCE, LAG_EVIDENCE, ReplacementReason, TAKEOVER_EVIDENCE};
 use super::follower::FollowerProgress;
 use super::provisioning::Provisioning;
 use super::rack_preference::{RackPreference, Readiness, is_separate_host};
@@ -185,6 +185,10 @@ impl Replica {
             }
             if self.needs_confirming_spare(context) {
                 self.provide_confirming_spare(context.now);
+            } else if !self.stage.is_sealed()
+                && self.find_loss_evidence(context) == Some(TAKEOVER_EVIDENCE)
+            {
+                self.cancel_transfer(context.environment);
             } else if cause != ReconfigurationCause::Migration || self.stage.is_sealed() {
                 self.provide_candidate(context, cause);
             } else {
@@ -594,6 +598,7 @@ impl Replica {
                 _ => HostTime(0),
             },
             overdue_step: timeline.overdue_step,
+            previous_agreed_step: self.get_agreed_step(),
             overrun_detector: OverrunDetector::default(),
             undelivered_step: timeline.undelivered_step,
             computing_at: now,

@@ -88,6 +88,7 @@ impl Replay {
         self.can_wait = append.urgency == AppendUrgency::Backlog;
         upstream.is_reconfiguring = append.urgency == AppendUrgency::Reconfiguration;
         self.receiver.receive_fragment(append.offset, append.fragment);
+        upstream.disputed_step = append.disputed_step;
         upstream.heard_at = now;
         upstream.is_awaiting_steps = true;
         upstream.is_answer_due |= append.is_probe || self.receiver.has_gap();
@@ -209,6 +210,8 @@ impl Replica {
                         .find_position(executed_step)
                         .map_or(0, |position| position.digest),
                     recent_checks: execution.metadata.recent_checks,
+                    disputed_digest: (upstream.disputed_step.filter(|step| *step < executed_step))
+                        .and_then(|step| Some((step, execution.find_step(step)?.digest))),
                     memory_digest: execution.memory_digests.back().copied(),
                     lease: upstream.lease.0,
                     response_delay: context.now - upstream.lease.1,

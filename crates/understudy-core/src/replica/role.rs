@@ -53,6 +53,8 @@ pub(super) struct PrimaryState {
     pub drift_repeats_until: HostTime,
     /// A step up to which the previous backup or a spare has computed for long.
     pub overdue_step: Option<Step>,
+    /// The step from which on this primary and its previous backup had equal memory.
+    pub previous_agreed_step: Step,
     pub overrun_detector: OverrunDetector,
     /// The last step of the previous backup, if that answered and did not receive the log.
     pub undelivered_step: Option<Step>,
@@ -160,6 +162,8 @@ pub(super) struct Upstream {
     pub acknowledged_step: Step,
     /// Whether the latest append was for a reconfiguration.
     pub is_reconfiguring: bool,
+    /// The step whose digest the latest append has requested.
+    pub disputed_step: Option<Step>,
 }
 
 impl Upstream {
@@ -171,6 +175,7 @@ impl Upstream {
             is_awaiting_steps: false,
             acknowledged_step: Step(0),
             is_reconfiguring: false,
+            disputed_step: None,
         }
     }
 }

@@ -52,17 +52,16 @@ const ARBITER_PARTITION: Fault =
     Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
 
 #[test]
-fn outvoted_primary_waits_15_s_for_a_backup_that_cannot_claim() {
-    for (partition_milliseconds, member_index, max_freeze_milliseconds) in
-        [(10_000, 0, 11_000), (25_000, 1, 15_800)]
-    {
+fn spare_takes_over_from_an_outvoted_primary_whose_backup_cannot_claim() {
+    for partition_milliseconds in [10_000, 25_000] {
         let faults = [
             plan_fault(START, Backup, ARBITER_PARTITION, partition_milliseconds),
             plan_fault(START + 1_000, Primary, Fault::Drift, 0),
         ];
         let outcomes = run_with_replaying_spare(&faults);
-        assert_replacement(&outcomes, member_index);
-        assert_freeze(&outcomes, max_freeze_milliseconds);
+        assert_each(&outcomes, |it| !it.is_primary_damaged);
+        assert_reconfigurations(&outcomes, 2);
+        assert_freeze(&outcomes, 2_000);
     }
 }
 
@@ -343,6 +342,31 @@ fn run_with_hang_after_vote(hang: Fault, max_freeze_milliseconds: u64) {
             (plan.spare_mode, plan.wakes_on_input) = (SpareMode::Replay, true);
         });
         assert_freeze(&outcomes, max_freeze_milliseconds);
+        assert_each(&outcomes, |it| !it.is_primary_damaged);
+    }
+}
+
+#[test]
+fn spare_takes_over_if_the_backup_fails_after_it_has_won_a_vote() {
+    for damage in [Fault::Drift, Fault::DamageMemory, Fault::CrashProgram] {
+        for failure in [Fault::Crash, Fault::KillProcess, Fault::Pause, Fault::StopProcess] {
+            for host_count in [3, 5] {
+                let faults = [
+                    plan_fault(START, Primary, damage, 0),
+                    aim_fault(Stage::SeedingStarted, Backup, failure, 5_000),
+                ];
+                let outcomes = run_variants(host_count, &faults, |scenario| {
+                    let plan = &mut scenario.matches[0];
+                    plan.wakes_on_input = plan.spare_mode == SpareMode::Pages;
+                    plan.spare_mode = SpareMode::Auto;
+                });
+                assert!(
+                    outcomes.iter().all(|it| !it.is_primary_damaged),
+                    "{host_count} hosts, {faults:?}"
+                );
+                assert_freeze(&outcomes, 3_000);
+            }
+        }
     }
 }
 
@@ -358,9 +382,8 @@ fn vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages() {
     assert_freeze(&outcomes, 2_000);
 }
 
-/// The open TC1, and the race of seed 466152. A process that spins cannot be told from one in a long step.
+/// The race of seeds 466152 and 785075.
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn outvoted_primary_does_not_wait_for_a_backup_that_spins() {
     run_with_hang_after_vote(Fault::SpinProcess, 3_000);
 }
@@ -389,13 +412,19 @@ fn backup_that_is_never_idle_takes_over_after_a_vote_on_memory() {
     assert_replacement(&outcomes, 0);
 }
 
-/// The causes are not known. A change of the generator changes what these seeds mean.
+/// A change of the generator changes what these seeds mean.
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
-    for seed in [235_988, 785_075, 849_342] {
+    for seed in [82_390, 235_988, 785_075] {
         if let Err(violation) = run_scenario(generate_scenario(seed)) {
             panic!("seed {seed}: {violation}");
         }
     }
+}
+
+/// A repair chooses the pages on a draining host, and then restarts each copy that avoids it.
+#[test]
+#[should_panic(expected = "P5")]
+fn repair_uses_the_pages_of_a_second_spare_if_the_first_is_on_a_draining_host() {
+    run_scenario(generate_scenario(849_342)).unwrap();
 }

@@ -101,6 +101,17 @@ fn two_backups_that_spin_in_one_step_are_replaced_within_3_s() {
     run_variants(4, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
 }
 
+/// The race of seeds 65042 and 778361.
+#[test]
+fn second_spare_shows_that_two_spinning_backups_are_in_a_short_step() {
+    let faults = [
+        plan_fault(DAMAGE_TIME, Backup, Fault::SpinProcess, 5_000),
+        plan_fault(DAMAGE_TIME + 250, Spare, Fault::SpinProcess, 5_000),
+    ];
+    let outcomes = run_variants(5, &faults, |it| it.matches[0].spare_mode = SpareMode::Auto);
+    assert_freeze(&outcomes, 1_200);
+}
+
 #[test]
 fn spare_that_was_stopped_confirms_the_backup_of_a_spinning_primary() {
     let faults = [

@@ -52,8 +52,30 @@ impl Replica {
         if !has_crashed && backup.get_executed_step() >= state.overdue_step {
             return Some(deadline);
         }
+        // A voter with the local result shows that the step is short, unless it may have copied damage that the backup lacks.
+        if let Some(step) = self.find_shared_overdue_step()
+            && self.list_voters().any(|spare| {
+                spare.get_snapshot_step()
+                    <= state
+                        .previous_agreed_step
+                        .max(state.backup_snapshot_step.unwrap_or_default())
+                    && spare.get_progress().is_some_and(|it| it.has_confirmed(step))
+            })
+            && !has_crashed
+        {
+            return Some(deadline);
+        }
         let last_deadline = deadline + get_computation_timeout(has_crashed, true);
         Some((backup.computing_at + STALL_TIMEOUT).clamp(deadline, last_deadline))
+    }
+
+    /// Returns the last step of the previous backup, if this one holds its record too and has not run it.
+    pub(in crate::replica) fn find_shared_overdue_step(&self) -> Option<Step> {
+        let RoleState::Primary(state) = &self.role else { return None };
+        let (step, backup) = (state.overdue_step?, state.progress.get_acknowledgement()?);
+        (backup.executed_step < step
+            && backup.received_offset >= self.log.find_position(step)?.offset)
+            .then_some(step)
     }
 
     /// Returns whether a third replica has shown that the backup is damaged. Its step times are then no evidence,
@@ -125,6 +147,7 @@ impl Replica {
     pub(in crate::replica) fn get_undisputed_step(&self) -> Step {
         match self.role.get_backup_progress() {
             _ if self.is_state_disputed() => Step(0),
+            _ if self.has_vote_winner() => self.execution.metadata.committed_step,
             // A former backup can be ahead of the current one.
             Some(backup)
                 if backup.drift_step.is_none() && self.stage.get_decision_time().is_none() =>

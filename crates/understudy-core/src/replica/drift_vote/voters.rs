@@ -84,7 +84,7 @@ impl Replica {
     }
 
     /// Returns the latest step from which on the members have compared all their memory.
-    pub(super) fn get_agreed_step(&self) -> Step {
+    pub(in crate::replica) fn get_agreed_step(&self) -> Step {
         self.role.get_backup_progress().map_or(Step(0), |it| it.member_comparison.verified_step)
     }
 
