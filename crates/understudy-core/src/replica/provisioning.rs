@@ -470,7 +470,7 @@ impl Replica {
         }
         let is_start = cause == ReconfigurationCause::Start;
         let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
-        let Poll::Ready(pages_host) = self.choose_pages_host(context) else { return };
+        let Poll::Ready(pages_host) = self.choose_pages_host(context, cause) else { return };
         // A snapshot goes beside a spare that lags, and replaces it only if there is no other host.
         let host = self.choose_backup_host(context, cause, pages_host).or_else(|| {
             let spare =
@@ -576,11 +576,22 @@ impl Replica {
     fn choose_pages_host<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
+        cause: ReconfigurationCause,
     ) -> Poll<Option<HostIdentity>> {
+        // `avoid_draining_host` would discard the choice of a draining host, and with it the pages on any other.
+        let is_draining = |spare: &Spare| context.environment.is_draining(spare.host.agent);
+        let avoids_draining_hosts =
+            matches!(cause, ReconfigurationCause::Drift | ReconfigurationCause::Preemption)
+                && self.spares.find_pages(|it| it.has_most_pages() && !is_draining(it)).is_some();
+        let avoided_agents: Vec<_> = (self.spares.spares.iter())
+            .filter(|spare| avoids_draining_hosts && is_draining(spare))
+            .map(|spare| spare.host.agent)
+            .collect();
         let needs_most_pages = self.spares.find_pages(Spare::has_most_pages).is_some();
         let spares = (self.spares.spares.iter())
             .filter(|spare| !spare.is_replaying() && spare.is_responsive())
             .filter(|spare| spare.has_most_pages() || !needs_most_pages)
+            .filter(|spare| !avoided_agents.contains(&spare.host.agent))
             .map(|spare| match spare.offer_deadline {
                 Some(_) => (spare, Readiness::Pending),
                 None => (spare, Readiness::Ready),

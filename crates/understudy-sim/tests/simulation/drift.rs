@@ -422,9 +422,7 @@ fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
     }
 }
 
-/// A repair chooses the pages on a draining host, and then restarts each copy that avoids it.
 #[test]
-#[should_panic(expected = "P5")]
 fn repair_uses_the_pages_of_a_second_spare_if_the_first_is_on_a_draining_host() {
     run_scenario(generate_scenario(849_342)).unwrap();
 }
