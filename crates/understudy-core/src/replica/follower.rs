@@ -88,6 +88,8 @@ pub(super) struct FollowerProgress {
     is_confirmed: bool,
     /// Whether it has confirmed the backup in a drift vote. It is then valid up to `verified_step` despite a later difference.
     pub is_vote_winner: bool,
+    /// The number of backups that had won that vote before it.
+    pub preceding_winner_count: u8,
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
@@ -140,6 +142,7 @@ impl FollowerProgress {
             verified_step: position.step,
             is_confirmed: false,
             is_vote_winner: false,
+            preceding_winner_count: 0,
             drift_step: None,
             memory_drift_step: None,
             memory_verified_step: None,

@@ -415,7 +415,7 @@ fn backup_that_is_never_idle_takes_over_after_a_vote_on_memory() {
 /// A change of the generator changes what these seeds mean.
 #[test]
 fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
-    for seed in [82_390, 235_988, 785_075] {
+    for seed in [82_390, 126_278, 235_988, 785_075] {
         if let Err(violation) = run_scenario(generate_scenario(seed)) {
             panic!("seed {seed}: {violation}");
         }

@@ -7,6 +7,9 @@ use super::{Difference, DriftVote, Verdict};
 use crate::replica::Replica;
 use crate::replica::spare::Spare;
 
+/// The bound on overdue winners that are replaced in turn. Each returns as a spare, and could succeed the next.
+const MAX_REPLACED_WINNER_COUNT: u8 = 3;
+
 impl Replica {
     /// Marks the spares that have the result of the backup in `vote`.
     fn record_vote_winners(&mut self, vote: &DriftVote) {
@@ -20,6 +23,7 @@ impl Replica {
                     && difference.compare_results(backup_answer, answer) == Some(true)
             }) {
                 spare.is_vote_winner = true;
+                spare.preceding_winner_count = backup.preceding_winner_count.saturating_add(1);
                 if let Difference::Output(step, _) = difference {
                     spare.inherit_verification(backup.verified_step.min(step));
                 }
@@ -52,11 +56,11 @@ impl Replica {
         }
     }
 
-    /// Returns whether a spare that has won a vote could take over sooner than the backup. That is tried once,
-    /// and not during a computation that the spare would have to finish too.
+    /// Returns whether a spare that has won a vote could take over sooner than the backup. It could not during
+    /// a computation that it would have to finish too.
     pub(super) fn can_winner_replace_backup(&self) -> bool {
         self.role.get_backup_progress().is_some_and(|backup| {
-            !backup.is_vote_winner
+            backup.preceding_winner_count < MAX_REPLACED_WINNER_COUNT
                 && backup
                     .get_acknowledgement()
                     .is_some_and(|it| it.is_blocked || !it.was_interrupted)
