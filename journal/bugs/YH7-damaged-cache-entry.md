@@ -21,3 +21,6 @@ and a follower could open the entry before the check.
 
 **Tests.** `a_new_match_replaces_damaged_cache_entries`, `a_new_backup_replaces_a_damaged_cache_entry`, `a_process_never_opens_an_entry_that_has_changed_since_its_verification`,
 `damage_that_keeps_the_status_is_found_after_the_maximum_age_and_by_a_whole_read` and `matches_that_share_a_file_do_not_each_read_its_cache_entry`.
+
+**Measured** once each, on a busy machine with four hosts: 40 starts that share 128 MiB read 520 MiB instead of 21,255 MiB, and took 12.3 s instead of 15.2 s.
+With a file of 1 MiB they take 10 s, probably for the check of the system index at each start.

@@ -17,3 +17,8 @@
 | YL2 | A `chmod`, or a new file beside a missing one, makes an old difference look like a deployment. The match then reads two versions | A change time does not say what has changed. Ignoring it was tried, and caused YA2 | `an_unrelated_change_does_not_hide_that_hosts_differed_before_the_start` |
 
 [YL3](YL3-epoch-of-a-replaced-primary.md) has its own entry.
+
+Two further fixes of YL2 were considered and not built, because each refuses an ordinary deployment:
+
+- Using the modification and birth times ignores a `chmod`, but also `cp -p` over a file and the rename of a staged one.
+- A follower could note that its host lacks a file when the match opens it. A file that only the first primary has, such as the settings of one match, would then always block the creation of files, as in YA2.

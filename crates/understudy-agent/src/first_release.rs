@@ -3,6 +3,7 @@
 //! After SIGTERM such an agent exits within `drain_timeout`, even if its matches cannot move. The unit of
 //! this release is installed before that signal is sent, and runs this first.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -23,7 +24,14 @@ const WARNING_ATTEMPT_COUNT: u64 = 30;
 /// Returns once the agent that runs with `config` is of a later release than 0.1.0, holds no replica and
 /// accepts none, or has exited. It fails if the release of that agent cannot be determined.
 pub async fn prepare_stop(config: &AgentConfig) -> Result<()> {
-    let address = config.get_advertised_address(config.api_address);
+    let mut address = config.get_advertised_address(config.api_address);
+    // Behind a NAT, a host may be unable to reach its own advertised address.
+    if config.api_address.ip().is_unspecified() {
+        address.set_ip(match address.ip() {
+            IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+        });
+    }
     let has_exited = async || {
         let result = TcpStream::connect(address).await;
         result.is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)

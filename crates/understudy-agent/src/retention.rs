@@ -1,6 +1,7 @@
 //! Removes ended matches, unused file content and abandoned spares once their time has passed.
 
 use std::collections::{HashMap, HashSet};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -188,7 +189,7 @@ impl Sweeper {
             return Ok(());
         }
         let path = self.host.store.get_directory(match_id);
-        start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)).await?;
+        start_file_operation(Arc::default(), move |_| remove_directory(&path)).await?;
         self.api.expiry.forget_end(match_id);
         // A transfer that has arrived since the start of the sweep has omitted the removed bytes.
         for kind in ArtifactKind::ALL {
@@ -206,6 +207,25 @@ impl Sweeper {
         let own_name = &self.host.identity.name;
         Ok([&record.primary, &record.backup].iter().any(|member| member.host.name == *own_name))
     }
+}
+
+/// Removes `root` recursively. Release 0.2.0 unpacks directories with the modes that the match gave them.
+fn remove_directory(root: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(root) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+        result => return result,
+    }
+    let mut directories = vec![root.to_owned()];
+    while let Some(directory) = directories.pop() {
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o700))?;
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                directories.push(entry.path());
+            }
+        }
+    }
+    fs::remove_dir_all(root)
 }
 
 /// Returns the time since the latest change of `directory` or of one of its entries.
@@ -234,4 +254,34 @@ pub(crate) async fn delete_status(
         arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+    use super::*;
+
+    #[test]
+    fn removes_directories_without_permissions_and_follows_no_link() {
+        let root = tempfile::tempdir().unwrap();
+        let get_path = |name| root.path().join(name);
+        for name in ["match/files/saves/empty", "foreign"] {
+            fs::create_dir_all(get_path(name)).unwrap();
+        }
+        symlink(get_path("foreign"), get_path("match/files/link")).unwrap();
+        for (name, mode) in [("match/files/saves", 0), ("match/files", 0o500), ("foreign", 0o500)] {
+            fs::set_permissions(get_path(name), fs::Permissions::from_mode(mode)).unwrap();
+        }
+        // Capabilities belong to a thread.
+        let mut sets = capabilities(None).unwrap();
+        sets.effective = CapabilitySet::empty();
+        set_capabilities(None, sets).unwrap();
+
+        remove_directory(&get_path("match")).unwrap();
+        assert!(!get_path("match").exists());
+        assert!(get_path("foreign").metadata().unwrap().permissions().readonly());
+    }
 }

@@ -4,6 +4,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, JoinSet};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
+use understudy_protocol::time::WallTime;
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
@@ -158,10 +159,17 @@ impl Arbiter {
     }
 
     /// Makes the records of added shards visible again whose pointers a restore of shard 0 has removed.
-    pub async fn restore_pointers<T: StoredRecord>(&self) -> Result<(), ArbiterError> {
+    /// It deletes a visible record that hides a later one, because a restore has undone its removal.
+    pub async fn restore_pointers<T: StoredRecord>(
+        &self,
+        get_creation_time: fn(&T) -> WallTime,
+    ) -> Result<(), ArbiterError> {
         // The root has up to 16 keys for each one of a page.
         let selection = Selection::Entries { limit: 512, changed_since: Revision(0) };
-        self.shards.restore_pointers(create_scan::<T>(T::KEY_PREFIX.to_owned(), selection)).await
+        let find_creation_time =
+            |entry: &Entry| decode_entry(entry).ok().map(|it| get_creation_time(&it.value));
+        let scan = create_scan::<T>(T::KEY_PREFIX.to_owned(), selection);
+        self.shards.restore_pointers(scan, find_creation_time).await
     }
 }
 

@@ -69,7 +69,7 @@ pub async fn restore_match_pointers(state: Arc<ApiState>) {
     let arbiter = state.arbiter.create_advisory_client();
     let restore_pointers = async || {
         arbiter.assign_root_identity().await?;
-        arbiter.restore_pointers::<MatchRecord>().await
+        arbiter.restore_pointers(|it: &MatchRecord| it.descriptor.created_at).await
     };
     while let Err(error) = restore_pointers().await {
         tracing::warn!(%error, "cannot search for matches that shard 0 lacks; retrying");

@@ -15,6 +15,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use understudy_protocol::ids::Revision;
+use understudy_protocol::time::WallTime;
 
 use super::{Shards, join_revision, split_revision};
 use crate::error::ArbiterError;
@@ -133,8 +134,12 @@ impl Shards {
         Ok(is_absent)
     }
 
-    /// Writes a pointer for each key in `scan` that an added shard has and the root lacks.
-    pub(crate) async fn restore_pointers(&self, scan: Scan) -> Result<(), ArbiterError> {
+    /// Writes a pointer for each key in `scan` that an added shard has without one.
+    pub(crate) async fn restore_pointers(
+        &self,
+        scan: Scan,
+        find_creation_time: impl Fn(&Entry) -> Option<WallTime>,
+    ) -> Result<(), ArbiterError> {
         self.update_stores(Call::new(Queue::Advisory), |_| true).await?;
         let stores = self.stores.borrow().clone();
         for (shard_index, store) in (0..).zip(stores).skip(1) {
@@ -147,17 +152,42 @@ impl Shards {
                 let selection = Selection::Entries { limit: u32::MAX, changed_since: Revision(0) };
                 let root_page =
                     self.root.scan_keys(Scan { start, end: end.clone(), selection }).await?;
-                let root_keys: HashSet<_> =
-                    root_page.entries.iter().map(|entry| &entry.key).collect();
-                for Entry { key, .. } in
-                    page.entries.iter().filter(|it| !root_keys.contains(&it.key))
-                {
-                    let (call, pointer) =
-                        (Call::new(Queue::Background), encode_pointer(shard_index));
-                    self.root.write_key(call, key, Some(Revision(0)), Some(&pointer)).await?;
+                let pointer_keys: HashSet<_> = (root_page.entries.iter())
+                    .filter(|entry| decode_pointer(entry) == Some(shard_index))
+                    .map(|entry| &entry.key)
+                    .collect();
+                for Entry { key, .. } in &page.entries {
+                    if !pointer_keys.contains(key) {
+                        self.restore_pointer(shard_index, key, &find_creation_time).await?;
+                    }
                 }
                 (start, has_more) = (end, page.has_more);
             }
+        }
+        Ok(())
+    }
+
+    /// Makes the record `key` of a shard visible, unless it is no later than a record that is visible.
+    async fn restore_pointer(
+        &self,
+        shard_index: u8,
+        key: &str,
+        find_creation_time: &impl Fn(&Entry) -> Option<WallTime>,
+    ) -> Result<(), ArbiterError> {
+        let create_call = || Call::new(Queue::Background);
+        // The delete succeeds only if both records existed at the second read, which only a restore causes.
+        if let Some(visible) = self.read_key(create_call(), 0, key).await? {
+            let hidden = self.read_shard_key(create_call(), shard_index, key).await?;
+            let times =
+                find_creation_time(&visible).zip(hidden.as_ref().and_then(find_creation_time));
+            if times.is_none_or(|(visible_time, hidden_time)| hidden_time <= visible_time) {
+                return Ok(());
+            }
+            self.replace_key(create_call(), key, visible.revision, None).await?;
+        }
+        if self.release_pointer(create_call(), key).await? {
+            let pointer = encode_pointer(shard_index);
+            self.root.write_key(create_call(), key, Some(Revision(0)), Some(&pointer)).await?;
         }
         Ok(())
     }
@@ -285,7 +315,7 @@ mod tests {
         shards.root.write_key(create_call(), "b", None, Some(b"root")).await.unwrap();
         let selection = Selection::Entries { limit: 2, changed_since: Revision(0) };
         shards
-            .restore_pointers(Scan { start: "a".into(), end: "d".into(), selection })
+            .restore_pointers(Scan { start: "a".into(), end: "d".into(), selection }, |_| None)
             .await
             .unwrap();
         for (key, expected) in [("a", "shard"), ("b", "root"), ("c", "shard")] {

@@ -45,7 +45,9 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
             let arbiter = arbiter.connect_client().await?;
             let shard_index = arbiter.add_shard(&endpoints).await?;
             // The shard has matches if a restore of shard 0 has removed it. Another shard may be down.
-            if let Err(error) = arbiter.restore_pointers::<MatchRecord>().await {
+            if let Err(error) =
+                arbiter.restore_pointers(|it: &MatchRecord| it.descriptor.created_at).await
+            {
                 eprintln!("warning: cannot search for matches that shard 0 lacks: {error}");
             }
             print_shard(shard_index.into(), &endpoints)

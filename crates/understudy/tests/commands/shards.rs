@@ -226,3 +226,53 @@ async fn a_shard_is_added_again_after_a_restore_of_shard_0_from_before_its_addit
     cluster.run_command(&format!("{add_shard} --agent-config restored.toml"));
     assert!(restored.get_record::<MatchRecord>("two").await.unwrap().is_some());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_latest_match_of_a_name_is_visible_after_a_restore_of_any_shard() {
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let start_etcd = || LocalEtcd::start_cluster(options.clone());
+    let etcds: [_; 3] = tokio::try_join!(start_etcd(), start_etcd(), start_etcd()).unwrap().into();
+    let urls = etcds.each_ref().map(|etcd| etcd.get_endpoints().remove(0));
+    let cluster = TestCluster::start_cluster(&format!("--hosts 2 --etcd {}", urls[0]));
+    cluster.start_match("one", "");
+    cluster.run_command("match stop one");
+    crate::results::kill_hosts(&cluster, &["host-1", "host-2"]);
+    let add_shard =
+        |url| cluster.run_command(&format!("cluster add-shard {AGENT_CONFIG} --etcd {url}"));
+    add_shard(&urls[1]);
+    add_shard(&urls[2]);
+    // Such a client takes its shard for the root, so it changes no pointer.
+    let connect_shard = async |url: &str| {
+        let text = fs::read_to_string(cluster.get_path("cluster/hosts/host-1/agent.toml")).unwrap();
+        fs::write(cluster.get_path("shard.toml"), text.replace(&urls[0], url)).unwrap();
+        let config = AgentConfig::load_file(cluster.get_path("shard.toml")).unwrap();
+        Arbiter::connect_client(&config.arbiter).await.unwrap()
+    };
+    let arbiter = cluster.connect_arbiter().await;
+    let (first, second) = (connect_shard(&urls[1]).await, connect_shard(&urls[2]).await);
+    let template = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap().value;
+    let create_record = |shard_index, created_at| {
+        let mut record = template.clone();
+        (record.descriptor.arbiter_shard, record.descriptor.created_at.0) =
+            (shard_index, created_at);
+        record
+    };
+    // The shard and the creation time of the visible match. Shard 1 hides one with the time 2.
+    let cases = [("a", 0, 1), ("b", 0, 3), ("c", 2, 1), ("d", 2, 3), ("removed", 2, 1)];
+    for (name, shard_index, created_at) in cases {
+        let record = create_record(shard_index, created_at);
+        arbiter.compare_and_swap(name, Default::default(), &record).await.unwrap();
+        first.put_record(name, &create_record(0, 2)).await.unwrap();
+    }
+    second.delete_record::<MatchRecord>("removed", None).await.unwrap();
+
+    add_shard(&urls[1]);
+    for (name, _, created_at) in cases {
+        let record = arbiter.get_record::<MatchRecord>(name).await.unwrap();
+        assert_eq!(
+            record.map(|it| it.value.descriptor.created_at.0),
+            Some(created_at.max(2)),
+            "{name}"
+        );
+    }
+}

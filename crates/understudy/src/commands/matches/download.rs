@@ -5,7 +5,7 @@ use std::path::{self, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use understudy_operator::api::{LogsQuery, MatchInfo, MatchState};
+use understudy_operator::api::{ErrorCode, LogsQuery, MatchInfo, MatchState};
 use understudy_operator::{ApiClient, ClientError};
 use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 use understudy_supervisor::unpack_archive;
@@ -46,6 +46,15 @@ pub struct RecordingArguments {
     output_path: PathBuf,
 }
 
+/// Returns whether `--follow` continues after `error`. A match plays through any outage of the arbiter, so
+/// that error counts as an answer and updates `answered_at`.
+fn should_retry(error: &ClientError, answered_at: &mut Instant, now: Instant) -> bool {
+    if error.get_code() == Some(ErrorCode::ArbiterUnavailable) {
+        *answered_at = now;
+    }
+    error.is_transient() && now - *answered_at < FOLLOW_OUTAGE_TIMEOUT
+}
+
 pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<()> {
     // The id keeps the output of a later match with the same name from being appended.
     let MatchInfo { id, state, .. } = client.get_match(&arguments.name).await?.summary;
@@ -68,9 +77,7 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
                 answered_at = Instant::now();
             }
             Err(error)
-                if arguments.follow
-                    && error.is_transient()
-                    && answered_at.elapsed() < FOLLOW_OUTAGE_TIMEOUT =>
+                if arguments.follow && should_retry(&error, &mut answered_at, Instant::now()) =>
             {
                 tokio::time::sleep(FOLLOW_RETRY_INTERVAL).await;
             }
@@ -118,4 +125,25 @@ pub async fn download_recording(client: &ApiClient, arguments: RecordingArgument
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_of_the_arbiter_does_not_count_towards_the_timeout_of_follow() {
+        let started_at = Instant::now();
+        let mut answered_at = started_at;
+        for (code, seconds, expected) in [
+            (ErrorCode::ArbiterUnavailable, 600, true),
+            (ErrorCode::NotFound, 601, false),
+            (ErrorCode::HostUnavailable, 719, true),
+            (ErrorCode::HostUnavailable, 720, false),
+        ] {
+            let error = ClientError::Api(code.create_error("failure"));
+            let now = started_at + Duration::from_secs(seconds);
+            assert_eq!(should_retry(&error, &mut answered_at, now), expected, "after {seconds} s");
+        }
+    }
 }

@@ -177,6 +177,19 @@ async fn the_unit_stops_an_agent_of_the_first_release_only_after_its_drain() {
     assert!(child.wait().unwrap().success());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_of_the_first_release_is_drained_without_its_advertised_address() {
+    let cluster = TestCluster::start_cluster("--hosts 1");
+    let (mut config, agent) = (load_agent_config(&cluster), Arc::new(MockAgent::default()));
+    agent.has_drain_target.store(true, Ordering::Relaxed);
+    config.api_address = ([0, 0, 0, 0], agent.clone().start_server(&cluster).await.port()).into();
+    // Like a NAT without hairpinning, this address does not lead back to the agent.
+    config.advertised_ip = Some([127, 0, 0, 2].into());
+    config.save_file(&cluster.get_path("agent.toml")).unwrap();
+    cluster.run_command("agent --config agent.toml --prepare-stop");
+    assert_eq!(agent.list_posted_paths(), ["/v1/hosts/host-1/drain"]);
+}
+
 #[test]
 fn a_downgrade_to_the_first_release_keeps_the_stop_timeout_of_the_running_agent() {
     let root = tempfile::tempdir().unwrap();
