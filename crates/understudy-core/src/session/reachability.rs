@@ -14,6 +14,11 @@ use understudy_protocol::time::HostTime;
 /// cause one takeover after another. A client that hears only the agent of the backup reports at most the limit.
 const REPORTED_SILENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=MAX_COUNTED_SILENCE;
 
+/// A longer silence counts again for `RETRY_DURATION` from this length, and from each double of it. The
+/// takeovers then reach a host that the players can hear, if there is one.
+const FIRST_RETRY_SILENCE: Duration = Duration::from_secs(60);
+const RETRY_DURATION: Duration = Duration::from_secs(12);
+
 /// How long players must keep reporting to this standby. With the shortest reported silence, it is
 /// beyond the 1.5 s for which a primary may hold output while it replaces a silent backup.
 const REPORTING_DURATION: Duration = Duration::from_millis(750);
@@ -59,6 +64,12 @@ const MAX_GATEWAY_JOIN_GAP: Duration = Duration::from_secs(6);
 /// A standby follows one ended session at a time, and changes to another that sends a query after this time.
 const ENDED_SESSION_INTERVAL: Duration = Duration::from_millis(2_500);
 
+fn is_retry_due(silence: Duration) -> bool {
+    let (seconds, first_seconds) = (silence.as_secs(), FIRST_RETRY_SILENCE.as_secs());
+    (seconds / first_seconds).is_power_of_two()
+        && seconds % first_seconds < RETRY_DURATION.as_secs()
+}
+
 /// An unbroken series of joins that no primary has answered.
 #[derive(Debug, Clone, Copy)]
 struct JoinSeries {
@@ -90,8 +101,10 @@ impl UnreachableReport {
             .map_or(now, |report| report.lossless_since);
         let is_idle =
             idle_check_count >= REPORTED_IDLE_CHECK_COUNT && silence <= *REPORTED_SILENCE.end();
-        let expires_at = now + if is_idle { IDLE_REPORT_LIFETIME } else { REPORT_LIFETIME };
-        (is_idle || REPORTED_SILENCE.contains(&silence)).then_some(Self {
+        // Both kinds of reports arrive at intervals of a second or more.
+        let is_infrequent = is_idle || is_retry_due(silence);
+        let expires_at = now + if is_infrequent { IDLE_REPORT_LIFETIME } else { REPORT_LIFETIME };
+        (is_infrequent || REPORTED_SILENCE.contains(&silence)).then_some(Self {
             first_at,
             lossless_since,
             last_at: now,
@@ -190,7 +203,8 @@ impl ReachabilityMonitor {
         }
     }
 
-    /// Counts a data packet of that session like one of the only player, if its client hears only the backup.
+    /// Counts a data packet of that session like one of the only player, if its client hears only the backup or a
+    /// retry is due.
     pub(super) fn handle_ended_session_packet(
         &mut self,
         now: HostTime,
@@ -206,7 +220,7 @@ impl ReachabilityMonitor {
             decode_client_data(session.key.open_packet(header, header_length, packet)?)?;
         session.highest_packet_number = header.packet_number;
         session.report = UnreachableReport::extend_series(session.report, now, status.silence, 0)
-            .filter(|_| status.silence == MAX_COUNTED_SILENCE);
+            .filter(|_| status.silence == MAX_COUNTED_SILENCE || is_retry_due(status.silence));
         Some(())
     }
 

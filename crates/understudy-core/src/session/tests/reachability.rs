@@ -120,3 +120,24 @@ fn players_that_hear_only_the_backup_report_the_primary_after_a_silence_of_over_
         assert_eq!(world.backup.sessions.get_player_count(), player_count);
     }
 }
+
+/// A client of release 0.2.0 reports the same silences if it could hear the backup.
+#[test]
+fn players_that_hear_neither_member_report_the_primary_at_doubling_intervals() {
+    for (behavior, player_count) in
+        [(Behavior::TICKING, 3), (Behavior::ECHOING, 3), (Behavior::ECHOING, 1)]
+    {
+        let mut world = World::new(7, Conditions::PERFECT, behavior);
+        world.connect_players(UDP_PORT, player_count);
+        world.run_for(Duration::from_secs(1));
+        world.players.iter_mut().for_each(|player| player.is_deaf = true);
+        world.run_for(Duration::from_secs(20));
+        let reported_seconds = (20..300).step_by(20).filter(|_| {
+            let end = world.now + Duration::from_secs(20);
+            let is_reported = watch_reachability(&mut world, Duration::from_secs(20));
+            world.run_for(end - world.now);
+            is_reported
+        });
+        assert_eq!(Vec::from_iter(reported_seconds), [60, 120, 240]);
+    }
+}
