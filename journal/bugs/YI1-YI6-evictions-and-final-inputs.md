@@ -11,12 +11,17 @@
 
 **Cost.** The leaves of many such players take longer.
 
-## YI3 (open): a closed client with a full window keeps its session
+## YI3: a closed client with a full window kept its session
 
-If the program never reads an upload of over 256 KiB, reconnections at the session limit are reset until the proxy finds the socket dead. The rest of the upload can
-reach the program only through that session. An eviction was tried, and is YI1. The proxy prefers the refusal, which the client sees, to a cut that it does not.
+If the program never read an upload of over 256 KiB, reconnections at the session limit were reset. The rest of the upload can reach the program only through that session, so an eviction would cut it, which is YI1.
 
-The test `a_closed_client_with_a_full_window_makes_room_for_another` is marked `should_panic`.
+**Fix.** At the session limit, the proxy asks the primary to extend the window of a closed client that has made no progress for 2 s. Once the primary has the whole stream, the client is evicted like any idle half-closed one.
+
+**Tests.** `flushed_inputs_pass_the_window_up_to_a_bound_and_across_a_takeover`, `a_stalled_upload_is_flushed_and_kept_until_the_primary_has_it`.
+
+**Cost.** One flag in data packets, which released agents and clients ignore. Such a connection holds up to 6 MiB, within the total of the match.
+
+**Limit.** The session stays if the program has not accepted it, the match is at its total, or the upload exceeds the socket buffer of the proxy, which then never sees the close.
 
 ## YI4: connections that are never read kept all reserved windows
 

@@ -10,6 +10,8 @@ use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
 use understudy_network::send_queue::count_unacknowledged_bytes;
 use understudy_protocol::time::HostTime;
 
+use crate::table::EVICTION_SILENCE;
+
 /// The largest input. An input is applied only when all of it has arrived, so it is kept short.
 pub(crate) const SEGMENT_BYTES: usize = 16 << 10;
 
@@ -19,6 +21,10 @@ const MAX_PENDING_BYTES: usize = 64 << 10;
 /// How long one direction may make no progress once the other has failed. Its receiver may wait for an
 /// error from a write, which only the end of the connection gives.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn has_pending_upload(connection: &Connection) -> bool {
+    connection.accepts_inputs() || connection.has_unflushed_inputs()
+}
 
 /// The connection of a local TCP client.
 pub(crate) struct TcpPeer {
@@ -36,8 +42,9 @@ pub(crate) struct TcpPeer {
     has_discarded_inputs: bool,
     /// Whether the socket has reported an error that no read or write may have returned.
     has_error: bool,
-    /// Since when no byte has been read or written.
+    /// Since when no byte has been read or written, and no input acknowledged.
     idle_start: Option<HostTime>,
+    acknowledged_input_count: u64,
     /// The latest value of a counter of the remaining direction, and the time at which it changed.
     progress: Option<(u64, HostTime)>,
 }
@@ -57,6 +64,7 @@ impl TcpPeer {
             has_discarded_inputs: false,
             has_error: false,
             idle_start: None,
+            acknowledged_input_count: 0,
             progress: None,
         }
     }
@@ -88,9 +96,16 @@ impl TcpPeer {
                 self.progress.map_or(now, |(_, changed_at)| changed_at)
             }
             // The socket may have the rest of a complete stream, which an eviction would cut.
-            _ if connection.accepts_inputs() => now,
+            _ if has_pending_upload(connection) => now,
             _ => self.get_idle_start(now),
         }
+    }
+
+    /// Returns whether the client has closed, and the rest of its stream waits for a program that reads nothing.
+    pub(crate) fn has_stalled_upload(&self, now: HostTime, connection: &Connection) -> bool {
+        self.is_read_closed
+            && connection.accepts_inputs()
+            && self.idle_start.is_some_and(|start| now - start >= EVICTION_SILENCE)
     }
 
     /// Moves data in both directions. Returns whether a close of the socket would lose no update.
@@ -101,7 +116,10 @@ impl TcpPeer {
         buffer: &mut [u8; SEGMENT_BYTES],
     ) -> io::Result<bool> {
         self.forward_inputs(connection, buffer)?;
-        self.idle_start.take_if(|_| connection.is_primary_silent(now));
+        let input_count = connection.get_acknowledged_input_count();
+        let has_progress =
+            std::mem::replace(&mut self.acknowledged_input_count, input_count) < input_count;
+        self.idle_start.take_if(|_| has_progress || connection.is_primary_silent(now));
         if self.write_error.is_none() {
             let result = self.take_error().and_then(|()| self.forward_updates(connection));
             self.idle_start.get_or_insert(now);
@@ -115,9 +133,10 @@ impl TcpPeer {
             (self.is_readable, self.is_read_closed, self.progress) = (true, true, None);
             self.forward_inputs(connection, buffer)?;
         }
+        self.idle_start.get_or_insert(now);
         while connection.poll_event().is_some() {}
         let is_stalled = self.is_stalled(now, connection.get_acknowledged_input_count());
-        let error = self.write_error.take_if(|_| is_stalled || !connection.accepts_inputs());
+        let error = self.write_error.take_if(|_| is_stalled || !has_pending_upload(connection));
         error.map_or(Ok(false), Err)
     }
 
@@ -381,9 +400,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the session is kept")]
-    fn a_closed_client_with_a_full_window_makes_room_for_another() {
-        assert!(can_evict_closed_client_with_full_window(), "the session is kept");
+    fn a_stalled_upload_is_flushed_and_kept_until_the_primary_has_it() {
+        let (mut client, mut peer, mut connection) = connect_peer();
+        while connection.send_input(&[0; SEGMENT_BYTES]).is_ok() {}
+        client.write_all(b"last input").unwrap();
+        drop(client);
+        peer.is_read_closed = true;
+        peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        assert!(!peer.has_stalled_upload(NOW, &connection));
+        assert!(peer.has_stalled_upload(NOW + EVICTION_SILENCE, &connection));
+        connection.flush_inputs();
+        connection.finish_input().unwrap();
+        assert_eq!(peer.get_departure_time(NOW + STALL_TIMEOUT, &connection), NOW + STALL_TIMEOUT);
     }
 
     /// Returns what a client reads after its session is dropped at the end of the match.

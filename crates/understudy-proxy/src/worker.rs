@@ -398,6 +398,12 @@ impl Worker {
         if self.active_listeners.last() != Some(&session.listener_index) {
             self.active_listeners.push(session.listener_index);
         }
+        if let Peer::Tcp(peer) = &session.peer
+            && peer.has_stalled_upload(now, &session.connection)
+            && !listener.has_session_capacity()
+        {
+            session.connection.flush_inputs();
+        }
         session.check_eviction(now);
         let is_drained = session.forward_data(
             now,

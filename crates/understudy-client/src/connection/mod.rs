@@ -77,12 +77,15 @@ pub struct Connection {
     join_cookie: JoinCookie,
     last_packet_number: u64,
 
-    /// The unacknowledged inputs: at most `STREAM_WINDOW_BYTES` and the end of the stream.
+    /// The unacknowledged inputs: at most `STREAM_WINDOW_BYTES` and the end of the stream, beyond those for
+    /// which the primary has extended the window.
     input_buffer: StreamBuffer,
     inputs: StreamSender,
     input_count: u64,
     acknowledged_input_count: u64,
     is_input_finished: bool,
+    /// Whether [`Self::flush_inputs`] has been called.
+    is_flushing: bool,
     updates: StreamReceiver,
     statistics: Statistics,
 }
@@ -135,6 +138,7 @@ impl Connection {
             input_count: 0,
             acknowledged_input_count: 0,
             is_input_finished: false,
+            is_flushing: false,
             updates: StreamReceiver::default(),
             statistics: Statistics::default(),
         })
@@ -185,8 +189,11 @@ impl Connection {
 
     /// Returns whether the send buffer has room for a payload of `byte_count` bytes.
     pub fn has_send_capacity(&self, byte_count: usize) -> bool {
-        let buffered_bytes =
-            self.input_buffer.get_end_offset() - self.input_buffer.get_start_offset();
+        let start_offset = match self.is_flushing {
+            true => self.inputs.get_received_offset(),
+            false => self.input_buffer.get_start_offset(),
+        };
+        let buffered_bytes = self.input_buffer.get_end_offset() - start_offset;
         buffered_bytes + (byte_count as u64) < STREAM_WINDOW_BYTES
     }
 

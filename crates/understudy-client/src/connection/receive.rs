@@ -115,6 +115,9 @@ impl Connection {
         let previous_input_offset = self.inputs.get_received_offset();
         let round_trip_time =
             self.inputs.handle_acknowledgement(self.now, &data.acknowledgement, stream_length);
+        if data.flags.extends_window {
+            self.inputs.extend_window();
+        }
         if self.inputs.get_received_offset() > previous_input_offset {
             let next_deadline = self.now + LINGER_TIMEOUT;
             if let Some(Closing::Lingering { deadline, is_extensible: true }) = &mut self.closing {

@@ -32,6 +32,19 @@ impl Connection {
         self.relay.get_or_insert_default();
     }
 
+    /// Asks the primary to take the rest of a TCP stream although the program does not read it, so that the
+    /// session can end without cutting it. A primary that is short of memory, or of release 0.2.0, does not.
+    pub fn flush_inputs(&mut self) {
+        self.is_flushing = true;
+    }
+
+    /// Returns whether the primary lacks inputs after [`Self::flush_inputs`], which a leave would discard.
+    pub fn has_unflushed_inputs(&self) -> bool {
+        self.is_flushing
+            && self.disconnect_reason.is_none()
+            && self.inputs.get_received_offset() < self.input_buffer.get_end_offset()
+    }
+
     /// Returns whether a packet for `destination` may be sent in a bundle.
     pub fn accepts_bundles(&self, destination: SocketAddr) -> bool {
         self.relay.as_ref().is_some_and(|relay| relay.bundle_destination == Some(destination))

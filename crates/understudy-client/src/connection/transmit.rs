@@ -151,7 +151,11 @@ impl Connection {
     }
 
     fn create_flags(&self) -> DataFlags {
-        DataFlags { accepts_bundles: self.relay.is_some(), ..DataFlags::default() }
+        DataFlags {
+            accepts_bundles: self.relay.is_some(),
+            extends_window: self.is_flushing,
+            ..DataFlags::default()
+        }
     }
 
     fn build_data_packet(&mut self, is_leaving: bool, buffer: &mut PacketBuffer) -> usize {

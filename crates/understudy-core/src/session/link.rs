@@ -6,6 +6,7 @@ use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
 use understudy_protocol::player::stream::{
     ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES, StreamReceiver, StreamSender,
+    WINDOW_EXTENSION_BYTES,
 };
 use understudy_protocol::program::Transport;
 use understudy_protocol::sink::UdpPath;
@@ -20,6 +21,12 @@ use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
 /// consumption is not committed. It is 2 s of the inputs of a whole match. An accepted connection has only its
 /// window of bytes, since the program may wait for a whole request, however its client has split that.
 pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
+
+/// A window is extended until the unconsumed inputs have this memory, the default maximum of `tcp_rmem`.
+const MAX_EXTENDED_WINDOW_BYTES: u64 = 6 << 20;
+
+/// Its inputs are logged up to this memory, which covers those of the last extension.
+const MAX_EXTENDED_INPUT_BYTES: u64 = 8 << 20;
 
 /// A player is disconnected when more committed update bytes than this have not reached it. One step
 /// cannot produce more, and for TCP only a process that ignores its send buffer of 1 MiB can.
@@ -133,6 +140,8 @@ pub(super) struct Link {
     pub(super) inputs: StreamReceiver,
     pub(super) logged_input_count: u64,
     pub(super) is_input_ended: bool,
+    /// Whether the client has asked to send its last inputs beyond the window.
+    pub(super) requests_extension: bool,
     /// Present while it has the full input window whatever the total of the match is.
     pub(super) reservation: Option<Reservation>,
     /// Whether the join is committed. No data packet is sent before.
@@ -183,6 +192,7 @@ impl Link {
             inputs: StreamReceiver::default(),
             logged_input_count: 0,
             is_input_ended: false,
+            requests_extension: false,
             reservation: None,
             is_accepted: false,
             committed: Progress::default(),
@@ -328,8 +338,23 @@ impl Link {
         let input_count = self.logged_input_count - self.committed.consumed_count;
         self.accepts_inputs()
             && (input_count < MAX_UNCONSUMED_INPUT_COUNT || !has_count_limit)
-            && self.inputs.get_read_offset() - self.committed.consumed_offset < STREAM_WINDOW_BYTES
+            && (self.inputs.get_read_offset() - self.committed.consumed_offset
+                < STREAM_WINDOW_BYTES
+                || self.has_extended_window(MAX_EXTENDED_INPUT_BYTES))
             && self.inputs.peek_frame() != Ok(None)
+    }
+
+    fn has_extended_window(&self, max_bytes: u64) -> bool {
+        self.requests_extension
+            && self.is_accepted_connection()
+            && self.compute_unconsumed_bytes() < max_bytes
+    }
+
+    /// Returns whether the next packet extends the input window.
+    pub(super) fn can_extend_window(&self) -> bool {
+        self.has_extended_window(MAX_EXTENDED_WINDOW_BYTES)
+            && self.inputs.get_received_offset() + WINDOW_EXTENSION_BYTES
+                <= self.inputs.get_read_offset() + STREAM_WINDOW_BYTES
     }
 
     /// Returns the address to which data packets may be sent.

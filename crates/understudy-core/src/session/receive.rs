@@ -230,6 +230,7 @@ impl PlayerSessions {
             None => link.inputs.schedule_acknowledgement(now),
             Some((status, data)) => {
                 link.inputs.receive_data(now, &data);
+                link.requests_extension |= data.flags.extends_window;
                 // A client resends the inputs that an earlier primary held only once it has heard this one.
                 let may_resend_inputs = header.epoch < primary.activation_epoch
                     && link.transport == Transport::Tcp

@@ -63,7 +63,13 @@ impl Transmitter<'_> {
 
     fn create_flags(&self, link: &Link, is_ping: bool) -> DataFlags {
         let input_deadline = self.input_deadline.filter(|_| link.is_relayed);
-        DataFlags { is_ping, is_leaving: false, accepts_bundles: link.is_relayed, input_deadline }
+        DataFlags {
+            is_ping,
+            is_leaving: false,
+            accepts_bundles: link.is_relayed,
+            extends_window: link.can_extend_window(),
+            input_deadline,
+        }
     }
 
     /// Writes a data packet up to its flags, and returns it with its number.

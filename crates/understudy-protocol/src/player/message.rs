@@ -21,6 +21,7 @@ const PING_FLAG: u8 = 1;
 const LEAVE_FLAG: u8 = 2;
 const BUNDLE_FLAG: u8 = 4;
 const INPUT_DEADLINE_FLAG: u8 = 8;
+const EXTENDED_WINDOW_FLAG: u8 = 16;
 
 /// What the receiver of a stream has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -94,6 +95,9 @@ pub struct DataFlags {
     /// The sender accepts [bundles](super::bundle). A client that sets it is a relay, and accepts an
     /// `input_deadline` too.
     pub accepts_bundles: bool,
+    /// A client asks to send its last inputs beyond the window. A primary allows it
+    /// [`super::stream::WINDOW_EXTENSION_BYTES`] beyond the received offset of this packet.
+    pub extends_window: bool,
     /// Present only in a packet for a relay.
     pub input_deadline: Option<InputDeadline>,
 }
@@ -105,6 +109,7 @@ impl DataFlags {
             is_ping: bits & PING_FLAG != 0,
             is_leaving: bits & LEAVE_FLAG != 0,
             accepts_bundles: bits & BUNDLE_FLAG != 0,
+            extends_window: bits & EXTENDED_WINDOW_FLAG != 0,
             input_deadline: match bits & INPUT_DEADLINE_FLAG {
                 0 => None,
                 _ => Some(InputDeadline {
@@ -120,6 +125,7 @@ impl DataFlags {
             u8::from(self.is_ping) * PING_FLAG
                 + u8::from(self.is_leaving) * LEAVE_FLAG
                 + u8::from(self.accepts_bundles) * BUNDLE_FLAG
+                + u8::from(self.extends_window) * EXTENDED_WINDOW_FLAG
                 + u8::from(self.input_deadline.is_some()) * INPUT_DEADLINE_FLAG,
         );
         if let Some(deadline) = self.input_deadline {

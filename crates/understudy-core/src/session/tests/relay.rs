@@ -104,3 +104,29 @@ fn offered_route_recovers_a_lost_first_packet_of_a_new_primary() {
     world.run_until(timeout, |world| world.players[0].connection.get_epoch() == Epoch(2));
     world.wait_for_delivery();
 }
+
+#[test]
+fn flushed_inputs_pass_the_window_up_to_a_bound_and_across_a_takeover() {
+    for (input_count, is_complete) in [(17, true), (200, true), (600, false)] {
+        let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
+        let mut world = World::new(1, Conditions::PERFECT, behavior);
+        world.connect_players(TCP_PORT, 1);
+        world.get_primary().game.players_to_accept = vec![Default::default()];
+        world.backup.game.players_to_accept = vec![Default::default()];
+        world.players[0].connection.flush_inputs();
+        for round in 0..400 {
+            let player = &mut world.players[0];
+            while player.sent_inputs.len() < input_count
+                && player.send_input(Some(vec![1; 16_000])).is_ok()
+            {}
+            world.run_for(Duration::from_millis(100));
+            if round == 3 {
+                world.crash_primary();
+                world.take_over();
+            }
+        }
+        assert_eq!(world.backup.game.count_unread_inputs() == input_count, is_complete);
+        assert_eq!(world.players[0].connection.has_unflushed_inputs(), !is_complete);
+        assert!(world.players[0].connection.get_statistics().retransmitted_packet_count < 100);
+    }
+}

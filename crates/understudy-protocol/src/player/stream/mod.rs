@@ -17,6 +17,9 @@ pub use self::sender::{StreamSender, Transmission};
 /// A sender stays within this many bytes of the offset that the application has consumed.
 pub const STREAM_WINDOW_BYTES: u64 = 256 << 10;
 
+/// A receiver that extends the window takes this many bytes beyond those that it has received.
+pub const WINDOW_EXTENSION_BYTES: u64 = STREAM_WINDOW_BYTES / 2;
+
 /// A receiver reports consumption at once after this many bytes, so that the window stays open.
 pub const WINDOW_UPDATE_BYTES: u64 = STREAM_WINDOW_BYTES / 8;
 

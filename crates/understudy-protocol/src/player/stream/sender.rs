@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES};
+use super::{ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES, WINDOW_EXTENSION_BYTES};
 use crate::player::message::Acknowledgement;
 use crate::prefetch::prefetch_value;
 use crate::queue::trim_queue;
@@ -72,6 +72,8 @@ struct RoundTripEstimate {
 pub struct StreamSender {
     received_offset: u64,
     consumed_offset: u64,
+    /// The end of the latest extension of the window.
+    extended_offset: u64,
     next_offset: u64,
     /// Sorted by offset.
     segments: VecDeque<Segment>,
@@ -94,6 +96,7 @@ impl StreamSender {
         Self {
             received_offset,
             consumed_offset,
+            extended_offset: 0,
             next_offset: received_offset,
             segments: VecDeque::new(),
             lost_segment_count: 0,
@@ -266,8 +269,14 @@ impl StreamSender {
         });
     }
 
+    /// Applies an extension of the window that came with the latest acknowledgement.
+    pub fn extend_window(&mut self) {
+        self.extended_offset = self.received_offset + WINDOW_EXTENSION_BYTES;
+    }
+
     fn get_new_range(&self, sendable_length: u64) -> Range<u64> {
-        self.next_offset..sendable_length.min(self.consumed_offset + STREAM_WINDOW_BYTES)
+        let window_end = self.extended_offset.max(self.consumed_offset + STREAM_WINDOW_BYTES);
+        self.next_offset..sendable_length.min(window_end)
     }
 
     /// Returns whether a part of the first `sendable_length` bytes can be sent now.
