@@ -26,6 +26,7 @@ pub(crate) const CLOSING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The state of a local UDP client.
 pub(crate) struct UdpPeer {
+    /// The time of the latest datagram, or at which the primary was last silent.
     pub(crate) last_input_at: HostTime,
     /// The address of this host to which the client sent its latest datagram.
     pub(crate) local_ip: Option<IpAddr>,
@@ -144,6 +145,10 @@ impl Session {
                     }
                 }
                 let is_drained = peer.pacer.flush_queue(now, queued_update_bytes, send_update);
+                // A client may wait for an answer, so a freeze is not its silence.
+                if connection.is_primary_silent(now) {
+                    peer.last_input_at = now;
+                }
                 // The keep-alive timer of the connection makes this run at least once a second.
                 if now - peer.last_input_at.max(peer.pacer.get_last_update_time())
                     >= udp_idle_timeout
@@ -264,6 +269,32 @@ mod tests {
             assert!(session.eviction_flag.is_none(), "{now:?}");
             session.forward_data(now, None, Duration::MAX, &mut [0; SEGMENT_BYTES]);
             while session.connection.poll_transmit(now, &mut [0; MAX_PACKET_BYTES]).is_some() {}
+        }
+    }
+
+    #[test]
+    fn a_udp_client_is_not_silent_during_a_freeze() {
+        let (token, salt, start) = (create_token(1, 1, 1), [0; 16], HostTime(0));
+        let key = SessionKey::derive_key(&token.secret, &salt);
+        let listen_address = ([127, 0, 0, 1], 0).into();
+        let forwarding =
+            Forwarding { listen_address, port: UDP_PORT, token: SharedToken::new(token.clone()) };
+        let mut listener = Listener::bind_socket(forwarding).unwrap().0;
+        let mut table = SessionTable::default();
+        let session = table.find_udp_session(start, (0, &mut listener), listen_address).unwrap();
+        let options =
+            understudy_client::ConnectOptions { port: Some(UDP_PORT), ..Default::default() };
+        session.connection = Connection::new(start, token, &options, salt).unwrap();
+        receive_updates(start, &mut session.connection, &key, 0);
+        for now in (0..100).map(|index| start + index * Duration::from_millis(100)) {
+            session.check_eviction(now);
+            let (idle_timeout, buffer) = (Duration::from_secs(5), &mut [0; SEGMENT_BYTES]);
+            session.forward_data(now, listener.get_udp_listener(), idle_timeout, buffer);
+            while session.connection.poll_transmit(now, &mut [0; MAX_PACKET_BYTES]).is_some() {}
+            assert!(
+                session.eviction_flag.is_none() && session.connection.accepts_inputs(),
+                "{now:?}"
+            );
         }
     }
 
