@@ -73,6 +73,10 @@ impl Environment for SlotEnvironment<'_> {
         self.agent.is_draining(agent)
     }
 
+    fn is_isolated(&self, agent: AgentId) -> bool {
+        self.agent.placement.list_isolated_agents().any(|isolated| isolated == agent)
+    }
+
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {
         self.agent.arbiter.is_answering(self.now, descriptor.arbiter_shard.into())
     }

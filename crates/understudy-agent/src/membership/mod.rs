@@ -117,6 +117,7 @@ impl Membership {
             detector: Mutex::new(Detector::new(now, record.clone(), failure_timeout)),
             placement: Mutex::new(Placement::new(now, Arc::new(record), seed)),
             faults: parking_lot::Mutex::default(),
+            isolated_agents: parking_lot::Mutex::default(),
             link_pool,
             record_changed: Notify::new(),
             registration_lost: Notify::new(),
@@ -235,6 +236,11 @@ impl Membership {
         })
     }
 
+    /// Returns whether `agent` is monitored and runs, but has lost its path to the arbiter.
+    pub fn is_isolated(&self, agent: AgentId) -> bool {
+        self.work.shared.isolated_agents.lock().contains(&agent)
+    }
+
     /// Returns when this agent finds that it was removed, or that another has taken its name.
     pub async fn wait_for_lost_registration(&self) {
         self.work.shared.registration_lost.notified().await;
@@ -349,11 +355,14 @@ impl Membership {
 async fn maintain_partners(shared: Arc<Shared>) {
     loop {
         for _ in 0..PASSES_PER_LINK_MAINTENANCE {
-            drop(shared.lock_placement());
+            let isolated_agents = shared.lock_placement().list_isolated_agents().collect();
+            *shared.isolated_agents.lock() = isolated_agents;
             tokio::time::sleep(PARTNER_MAINTENANCE_INTERVAL).await;
         }
         let mut partners: Vec<_> = shared.lock_placement().list_partners().cloned().collect();
         partners.retain(|host| shared.lock_detector().get_health(host.agent) == PeerHealth::Alive);
         shared.link_pool.maintain_links(partners);
+        let failing_agents = shared.link_pool.list_failing_partners();
+        shared.lock_cached_placement().set_failing_links(&failing_agents);
     }
 }

@@ -8,6 +8,7 @@ use tokio::sync::Notify;
 use understudy_core::detector::Detector;
 use understudy_core::placement::Placement;
 use understudy_network::link::LinkPool;
+use understudy_protocol::ids::AgentId;
 
 use crate::clock::read_host_time;
 
@@ -28,6 +29,8 @@ pub(super) struct Shared {
     pub placement: Mutex<Placement>,
     /// The current faults of this host. Locked before `detector`.
     pub faults: parking_lot::Mutex<BTreeMap<FaultSource, String>>,
+    /// A copy of `Placement::list_isolated_agents`, which shards read without waiting for `placement`.
+    pub isolated_agents: parking_lot::Mutex<Vec<AgentId>>,
     pub link_pool: LinkPool,
     /// Requests a write of the host record.
     pub record_changed: Notify,

@@ -97,8 +97,8 @@ pub enum CommandError {
     /// The other member did not replace this one in time. The match continues unchanged.
     #[error("the replica was not replaced in time; check that another host has room")]
     MigrationTimeout,
-    /// The host for the new backup failed during a rebalancing move. The match continues unchanged.
-    #[error("the target host of the migration has failed")]
+    /// The host for the new backup became unavailable during a rebalancing move. The match continues unchanged.
+    #[error("the target host of the migration has failed, or accepts no replicas")]
     MigrationTargetFailed,
     /// A repair replaced the other member during a move to a named host, which is then withdrawn.
     #[error("the other member was replaced during the migration")]

@@ -121,13 +121,6 @@ impl Node {
                 peer.await
             }
         });
-        let (node, has_target) = (self.clone(), target_host.is_some());
-        let withdrawal = async move {
-            tokio::select! {
-                error = withdrawal => error,
-                () = node.wait_for_blocked_drain(id), if has_target => CommandError::MigrationDelaysDrain,
-            }
-        };
         self.migrate_until(id, target_host, withdrawal).await
     }
 
@@ -154,7 +147,7 @@ impl Node {
         target_host: Option<String>,
         withdrawal: impl Future<Output = CommandError> + Send + 'static,
     ) -> Result<(), CommandError> {
-        let mailbox = self.host.get_mailbox(id);
+        let (mailbox, has_target) = (self.host.get_mailbox(id), target_host.is_some());
         let (replica, removal) = mailbox
             .visit_replicas(Some(id), |slots| {
                 let mut slot = (slots.filter(|slot| slot.is_member_or_candidate()))
@@ -164,14 +157,17 @@ impl Node {
             .await
             .ok_or(CommandError::NotHosted)?;
         // The task withdraws the request even if the caller has stopped waiting.
-        let host = self.host.clone();
+        let node = self.clone();
         let migration = tokio::spawn(async move {
             let result = tokio::select! {
                 _ = removal => Ok(()),
                 () = tokio::time::sleep(MIGRATION_TIMEOUT) => Err(CommandError::MigrationTimeout),
                 error = withdrawal => Err(error),
+                () = node.wait_for_blocked_drain(id), if has_target => {
+                    Err(CommandError::MigrationDelaysDrain)
+                }
             };
-            let update = host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+            let update = node.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
                 let slots = slots.filter(|slot| slot.replica.get_id() == replica);
                 slots.for_each(|mut slot| slot.update_migration())
             });

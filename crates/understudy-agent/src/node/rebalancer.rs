@@ -12,6 +12,7 @@ use understudy_protocol::records::HostIdentity;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
+use crate::membership::Membership;
 use crate::shard::{SlotView, collect_from_replicas};
 
 const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +36,12 @@ fn describe_movable_member(slot: &SlotView<'_>) -> Option<(MatchId, u32, Movable
         cpu: ReplicaCpu::default(),
     };
     Some((descriptor.id, slot.get_process_id()?, member))
+}
+
+/// Returns whether the host of `agent` runs and accepts replicas. A draining host is also cordoned.
+fn is_target_available(membership: &Membership, agent: AgentId) -> bool {
+    membership.get_health(agent) != PeerHealth::Failed
+        && membership.find_host(agent).is_some_and(|host| !host.is_cordoned && host.fault.is_none())
 }
 
 impl Node {
@@ -90,7 +97,8 @@ impl Node {
         (id, matches!(result, Err(CommandError::MigrationTimeout)))
     }
 
-    /// Withdraws the move if `target` fails, or if the other member is no longer on `peer`.
+    /// Withdraws the move if `target` fails or stops accepting replicas, or if the other member is no
+    /// longer on `peer`.
     async fn move_member(
         &self,
         id: MatchId,
@@ -99,7 +107,7 @@ impl Node {
     ) -> Result<(), CommandError> {
         let host = self.host.clone();
         let withdrawal = async move {
-            while host.membership.get_health(target.agent) != PeerHealth::Failed {
+            while is_target_available(&host.membership, target.agent) {
                 tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
                 let has_other_peer = host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
                     slots

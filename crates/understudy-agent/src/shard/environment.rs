@@ -52,19 +52,26 @@ impl Outbox {
 /// The verdicts of the detector and the drain states that this shard has asked for lately. It keeps
 /// the per-packet path away from the lock that the heartbeat thread needs.
 #[derive(Default)]
-pub(super) struct HostStateCache(RefCell<HashMap<AgentId, (PeerHealth, bool)>>);
+pub(super) struct HostStateCache(RefCell<HashMap<AgentId, HostState>>);
+
+#[derive(Clone, Copy)]
+struct HostState {
+    health: PeerHealth,
+    is_draining: bool,
+    is_isolated: bool,
+}
 
 impl HostStateCache {
     pub fn clear_states(&mut self) {
         self.0.get_mut().clear();
     }
 
-    fn get_state(&self, membership: &Membership, agent: AgentId) -> (PeerHealth, bool) {
-        *self
-            .0
-            .borrow_mut()
-            .entry(agent)
-            .or_insert_with(|| (membership.get_health(agent), membership.is_draining(agent)))
+    fn get_state(&self, membership: &Membership, agent: AgentId) -> HostState {
+        *self.0.borrow_mut().entry(agent).or_insert_with(|| HostState {
+            health: membership.get_health(agent),
+            is_draining: membership.is_draining(agent),
+            is_isolated: membership.is_isolated(agent),
+        })
     }
 }
 
@@ -99,7 +106,7 @@ impl Environment for ShardEnvironment<'_> {
     }
 
     fn get_health(&self, agent: AgentId) -> PeerHealth {
-        self.host_states.get_state(&self.host.membership, agent).0
+        self.host_states.get_state(&self.host.membership, agent).health
     }
 
     fn get_expected_pause(&self, agent: AgentId) -> Duration {
@@ -119,7 +126,11 @@ impl Environment for ShardEnvironment<'_> {
     }
 
     fn is_draining(&self, agent: AgentId) -> bool {
-        self.host_states.get_state(&self.host.membership, agent).1
+        self.host_states.get_state(&self.host.membership, agent).is_draining
+    }
+
+    fn is_isolated(&self, agent: AgentId) -> bool {
+        self.host_states.get_state(&self.host.membership, agent).is_isolated
     }
 
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {

@@ -22,7 +22,7 @@ pub struct Cluster {
     pub arbiter: Arbiter,
     pub arbiter_server: JoinHandle<()>,
     cluster_key: ClusterKey,
-    tls: TlsIdentity,
+    pub tls: TlsIdentity,
     _state_directory: TempDir,
 }
 
@@ -41,6 +41,13 @@ impl Drop for Host {
     }
 }
 
+/// Returns an identity of a new certificate authority.
+pub fn generate_tls_identity() -> TlsIdentity {
+    let credentials = rcgen::generate_simple_self_signed([HOST_DNS_NAME.to_owned()]).unwrap();
+    let (certificate, key) = (credentials.cert.pem(), credentials.signing_key.serialize_pem());
+    TlsIdentity::from_pem(&certificate, &certificate, key).unwrap()
+}
+
 impl Cluster {
     pub async fn start_arbiter() -> Self {
         let state_directory = TempDir::new().unwrap();
@@ -49,13 +56,11 @@ impl Cluster {
         let config = ArbiterConfig::Builtin { socket_path: socket_path.clone() };
         let arbiter_server =
             tokio::spawn(async move { serve_builtin(&socket_path, &database_path).await.unwrap() });
-        let credentials = rcgen::generate_simple_self_signed([HOST_DNS_NAME.to_owned()]).unwrap();
-        let (certificate, key) = (credentials.cert.pem(), credentials.signing_key.serialize_pem());
         Self {
             arbiter: Arbiter::connect_client(&config).await.unwrap(),
             arbiter_server,
             cluster_key: ClusterKey::generate_key(),
-            tls: TlsIdentity::from_pem(&certificate, &certificate, key).unwrap(),
+            tls: generate_tls_identity(),
             _state_directory: state_directory,
         }
     }

@@ -13,7 +13,7 @@ use understudy_core::placement::{PlacementRequest, Purpose};
 use understudy_protocol::records::{CpuLoad, HostIdentity, HostLiveness, HostLoad, HostRecord};
 use understudy_testing::wait_until_async;
 
-use self::cluster::{Cluster, Host, TIMEOUT};
+use self::cluster::{Cluster, Host, TIMEOUT, generate_tls_identity};
 
 /// A timeout that no test waits out, so that a busy machine causes no verdict.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -138,4 +138,20 @@ async fn reports_a_dead_arbiter_at_start() {
     cluster.arbiter_server.abort();
     let result = cluster.start_host(0, 0, LONG_TIMEOUT).await;
     assert!(matches!(result, Err(MembershipError::Registration(_))));
+}
+
+#[tokio::test]
+async fn places_nothing_on_a_host_with_a_certificate_of_another_authority() {
+    let mut cluster = Cluster::start_arbiter().await;
+    let hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
+    hosts[1].membership.set_cordoned(true);
+    wait_until_async(async || hosts[0].membership.list_hosts()[1].record.is_cordoned, TIMEOUT)
+        .await;
+    cluster.tls = generate_tls_identity();
+    let added = cluster.start_host(2, 0, LONG_TIMEOUT).await.unwrap();
+    let is_skipped = async || {
+        hosts[0].link_pool.list_failing_partners().contains(&added.identity.agent)
+            && choose_backup(&hosts[0]).as_ref() == Some(&hosts[1].identity)
+    };
+    wait_until_async(is_skipped, TIMEOUT).await;
 }

@@ -35,7 +35,8 @@ pub enum Purpose {
     SeparatedBackup,
     /// A backup that replaces the member on the host of this agent, and takes over its slot and its memory.
     InPlaceBackup(AgentId),
-    /// The backup in a migration, made from the spare on the host of this agent unless that is cordoned.
+    /// The backup in a migration, made from the spare on the host of this agent unless that is cordoned
+    /// or cannot reach the arbiter.
     PromotedSpare(AgentId),
     /// The backup for a repair, which holds the output of its match until it has a host. Its last
     /// resorts are a cordoned host, then the rack of this host, then a draining host, then one that must end spares.
@@ -62,13 +63,12 @@ impl Purpose {
     pub(super) fn allows_host(self, host: &Host) -> bool {
         !host.is_unusable()
             && match self {
-                Self::Primary
-                | Self::FirstBackup
-                | Self::SeparatedBackup
-                | Self::ThirdRackSpare => !host.is_cordoned(),
+                Self::Primary | Self::FirstBackup => !host.is_cordoned(),
+                Self::SeparatedBackup => !host.is_cordoned() && !host.has_failing_link,
+                Self::ThirdRackSpare => !host.is_cordoned() && host.is_connected(),
                 Self::InPlaceBackup(agent) => host.record.identity.agent == agent,
                 Self::PromotedSpare(agent) => {
-                    host.record.identity.agent == agent && !host.is_cordoned()
+                    host.record.identity.agent == agent && !host.is_cordoned() && !host.is_isolated
                 }
                 Self::MigratedBackup | Self::Spare => !host.is_draining(),
                 Self::SecondSpare => {
@@ -281,10 +281,17 @@ impl Placement {
     }
 
     /// Returns the reasons to use `host` only if no other has room, most serious first.
-    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 4] {
+    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 6] {
         let must_evict =
             !host.has_room(host.get_reported_load(), request.purpose, request.memory_bytes);
-        [must_evict, host.is_draining(), self.shares_member_rack(host, request), host.is_cordoned()]
+        [
+            host.has_failing_link,
+            must_evict,
+            host.is_draining(),
+            self.shares_member_rack(host, request),
+            host.is_isolated,
+            host.is_cordoned(),
+        ]
     }
 
     /// Returns whether the choice of `host` would put both members, or a member and its `ThirdRackSpare`, in one rack.
@@ -359,7 +366,8 @@ impl Placement {
         let ignores_avoidance = self.is_avoidance_general(now);
         select_best_tier(candidates.map(|&(host, _)| host), |host| {
             let is_avoided = host.is_avoided(now) && !ignores_avoidance;
-            (request.avoid_racks.contains(&host.record.identity.rack), host.lacks_cpu(), is_avoided)
+            let is_rack_avoided = request.avoid_racks.contains(&host.record.identity.rack);
+            (!host.is_connected(), is_rack_avoided, host.lacks_cpu(), is_avoided)
         })
     }
 }

@@ -56,6 +56,12 @@ pub(super) struct Host {
     pub(super) scanned_primary_count: u32,
     /// The first of the latest scans that found no liveness record, unless it has announced itself since.
     pub(super) liveness_missing_since: Option<HostTime>,
+    /// The first of the latest scans that found no liveness record, although its heartbeats arrived.
+    pub(super) isolation_suspected_at: Option<HostTime>,
+    /// Whether it runs but cannot reach the arbiter, so that it can neither start a match nor claim an epoch.
+    pub(super) is_isolated: bool,
+    /// Whether its heartbeats arrive but links to it fail, so that it can receive no transfer from this host.
+    pub(super) has_failing_link: bool,
     /// The verdict of the detector, if the host is watched.
     pub(super) report: Option<PeerReport>,
     /// The end of the avoidance that follows a restart.
@@ -117,6 +123,9 @@ impl Host {
             is_partner: false,
             scanned_primary_count: 0,
             liveness_missing_since: None,
+            isolation_suspected_at: None,
+            is_isolated: false,
+            has_failing_link: false,
             report: None,
             avoided_until,
             failure_times: VecDeque::new(),
@@ -256,6 +265,11 @@ impl Host {
 
     pub(super) fn is_unusable(&self) -> bool {
         self.get_status().is_unusable
+    }
+
+    /// Returns whether the host reaches the arbiter and accepts links, as far as this agent knows.
+    pub(super) fn is_connected(&self) -> bool {
+        !self.is_isolated && !self.has_failing_link
     }
 
     /// Returns whether the host should be chosen only when there is no other.

@@ -7,6 +7,7 @@ mod admission;
 mod cell_choice;
 pub mod cells;
 mod choice;
+mod connectivity;
 mod cpu;
 mod cpu_admission;
 mod cpu_meter;
@@ -85,7 +86,7 @@ pub struct Placement {
     are_partners_outdated: bool,
     /// The time of the latest scan of the liveness records.
     scanned_at: HostTime,
-    /// Whether that scan missed many records that no earlier scan confirms.
+    /// Whether that scan suggests a mass failure or an isolation that no earlier scan confirms.
     needs_confirmation_scan: bool,
     cell_chooser: CellChooser,
     /// The hosts that have a report, this one included.
@@ -201,10 +202,11 @@ impl Placement {
         self.needs_confirmation_scan =
             is_mass_failure(expired_hosts.clone().count(), self.hosts.len())
                 && expired_hosts.any(|host| !host.has_earlier_expiry(now));
+        self.update_isolation(&loads);
     }
 
     /// Returns whether the driver should scan the liveness records ahead of its schedule, to confirm
-    /// or refute a mass failure. It returns true at most once for each scan.
+    /// or refute a mass failure or an isolation. It returns true at most once for each scan.
     pub fn take_scan_request(&mut self, now: HostTime) -> bool {
         now - self.scanned_at > EXPIRY_CONFIRMATION_DELAY
             && std::mem::take(&mut self.needs_confirmation_scan)

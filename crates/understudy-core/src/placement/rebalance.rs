@@ -187,7 +187,7 @@ impl Placement {
 
     /// Returns the partners among which the load is balanced. A host that keeps failing is none of
     /// them, since its next failure would freeze every match that had moved to it. Nor is a host that
-    /// players cannot reach.
+    /// players or links cannot reach, or one that cannot reach the arbiter.
     fn list_open_partners(&self, now: HostTime) -> Vec<&Host> {
         let total_count: usize = self.list_partner_hosts().map(|it| it.count_failures(now)).sum();
         let keeps_failing = |host: &Host| {
@@ -201,7 +201,10 @@ impl Placement {
                 host.report.and_then(|it| it.status).is_none_or(|it| !it.is_unreachable_for_players)
             })
             .filter(|host| {
-                host.is_heard() && Purpose::Primary.allows_host(host) && !keeps_failing(host)
+                host.is_heard()
+                    && host.is_connected()
+                    && Purpose::Primary.allows_host(host)
+                    && !keeps_failing(host)
             })
             .collect()
     }

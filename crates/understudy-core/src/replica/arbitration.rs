@@ -16,6 +16,10 @@ use super::timeouts::{
 };
 use super::write_probe::WriteProbe;
 
+/// The time for which a replaced member on a draining host tries to read its record. Only with the
+/// record can it return as a voter.
+const REPLACED_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The requests of one replica. At most one read or claim is in flight, so replies cannot overtake
 /// each other.
 #[derive(Debug, Default)]
@@ -34,8 +38,14 @@ pub(super) struct ArbiterAccess {
     superseded_at: Option<HostTime>,
     /// The latest epoch that another host has reported.
     reported_epoch: Epoch,
+    /// Whether the other member has announced a later epoch, of which this replica is no member.
+    pub is_dismissed: bool,
+    /// When a request first failed although this member knew that it was replaced.
+    replaced_at: Option<HostTime>,
     next_request_at: HostTime,
     retry_delay: Duration,
+    /// When this primary last searched for a successor of a spare whose host cannot reach the arbiter.
+    pub isolated_spare_checked_at: Option<HostTime>,
     pub write_probe: WriteProbe,
     /// Whether the write probe was stored, until the replica next advances.
     pub probe_result: Option<bool>,
@@ -97,6 +107,15 @@ impl Replica {
         now < *self.arbiter.superseded_at.get_or_insert(now) + RETIREMENT_TIMEOUT
     }
 
+    /// Returns whether other hosts have proved that the record omits this member. A member stays one
+    /// in a later epoch only through its own claim.
+    fn is_replaced(&self) -> bool {
+        let arbiter = &self.arbiter;
+        self.get_peer().is_some()
+            && (arbiter.is_dismissed
+                || (arbiter.claim.is_none() && arbiter.reported_epoch > self.epoch))
+    }
+
     /// Returns whether a claim can be sent and will probably be answered. If not, asks for a read.
     pub(super) fn is_arbiter_ready<E: Environment>(
         &mut self,
@@ -151,6 +170,15 @@ impl Replica {
                     context.now + delay.mul_f32(0.5 + self.random.f32() / 2.0);
                 self.arbiter.is_read_requested = true;
                 self.arbiter.confirmed_at = None;
+                // Otherwise the drain would last until this host reaches the arbiter again.
+                if self.is_replaced()
+                    && context.now - *self.arbiter.replaced_at.get_or_insert(context.now)
+                        >= REPLACED_MEMBER_TIMEOUT
+                    && context.environment.is_draining(self.identity.host.agent)
+                {
+                    (self.arbiter.claim, self.arbiter.current) = (None, None);
+                    self.completion = Some(Completion::Retired);
+                }
                 return;
             }
             ArbiterReply::Found(record, revision) if record.descriptor.id == self.descriptor.id => {

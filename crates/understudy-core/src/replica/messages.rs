@@ -172,6 +172,7 @@ impl Replica {
             PeerBody::Sealed | PeerBody::Dismissed => {
                 peer.sealed_at.get_or_insert(now);
                 if message.body == PeerBody::Dismissed {
+                    self.arbiter.is_dismissed |= message.epoch > self.epoch;
                     self.arbiter.request_read();
                 }
                 // A lease also stands for the leases of earlier primaries, until those have expired.

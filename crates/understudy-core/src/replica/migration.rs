@@ -37,6 +37,8 @@ enum MoveReason {
     CopiedDamage(AgentId),
     /// The backup is in the rack of the primary.
     SharedRack,
+    /// The host of the backup cannot reach the arbiter, so the backup could not take over.
+    IsolatedBackup,
 }
 
 /// The move that a primary prepares.
@@ -56,16 +58,19 @@ impl MigrationPlan {
     pub fn get_leaving_role(&self) -> Role {
         match self.reason {
             MoveReason::Request(role) => role,
-            MoveReason::MemoryDrift | MoveReason::CopiedDamage(_) | MoveReason::SharedRack => {
-                Role::Backup
-            }
+            MoveReason::MemoryDrift
+            | MoveReason::CopiedDamage(_)
+            | MoveReason::SharedRack
+            | MoveReason::IsolatedBackup => Role::Backup,
         }
     }
 
     pub fn get_cause(&self) -> ReconfigurationCause {
         match self.reason {
             MoveReason::MemoryDrift | MoveReason::CopiedDamage(_) => ReconfigurationCause::Drift,
-            MoveReason::Request(_) | MoveReason::SharedRack => ReconfigurationCause::Migration,
+            MoveReason::Request(_) | MoveReason::SharedRack | MoveReason::IsolatedBackup => {
+                ReconfigurationCause::Migration
+            }
         }
     }
 
@@ -112,8 +117,43 @@ impl Replica {
             if !state.is_backup_host_named && state.backup.member.host.rack == self.identity.host.rack)
     }
 
+    /// Returns whether the host of the backup cannot reach the arbiter. A backup that a command has put
+    /// there stays, unless it must take over.
+    fn should_replace_isolated_backup(&self, environment: &impl Environment) -> bool {
+        matches!(&self.role, RoleState::Primary(state)
+            if (!state.is_backup_host_named || self.migration_request.is_some())
+                && environment.is_isolated(state.backup.member.host.agent))
+    }
+
+    /// Marks a first spare on an isolated host as temporary, if a third rack has a successor or room
+    /// for one. A failover would otherwise make it a backup that cannot take over.
+    fn demote_isolated_spare<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let RoleState::Primary(state) = &self.role else { return };
+        let is_isolated = |spare: &Spare| context.environment.is_isolated(spare.host.agent);
+        let is_due = self.arbiter.isolated_spare_checked_at.is_none_or(|time| {
+            time < self.epoch_started_at || context.now >= time + RACK_SEARCH_INTERVAL
+        });
+        let Some(index) = (self.spares.spares.iter())
+            .position(|spare| !spare.is_second && !spare.is_temporary && is_isolated(spare))
+            .filter(|_| is_due && self.stage.is_stable())
+        else {
+            return;
+        };
+        self.arbiter.isolated_spare_checked_at = Some(context.now);
+        let hosts = [&self.identity.host, &state.backup.member.host];
+        let request = self.create_placement_request(context.now, Purpose::ThirdRackSpare, &hosts);
+        let has_successor = self.spares.spares.iter().any(|spare| {
+            spare.is_responsive()
+                && !is_isolated(spare)
+                && !request.avoid_racks.contains(&spare.host.rack)
+        });
+        self.spares.spares[index].is_temporary =
+            has_successor || context.environment.choose_host(&request).is_some();
+    }
+
     /// Follows the requests of both members. If both ask to leave, the backup leaves first.
     pub(super) fn plan_migration<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        self.demote_isolated_spare(context);
         let RoleState::Primary(state) = &self.role else { return };
         let is_running = self.execution.metadata.status.exit_status.is_none();
         let next_move = if is_running
@@ -124,6 +164,8 @@ impl Replica {
             Some((MoveReason::Request(Role::Backup), request.target_host.as_deref()))
         } else if is_running && self.should_replace_drifted_backup(context.now) {
             Some((MoveReason::MemoryDrift, None))
+        } else if is_running && self.should_replace_isolated_backup(context.environment) {
+            Some((MoveReason::IsolatedBackup, None))
         } else if let Some(request) = &self.migration_request {
             Some((MoveReason::Request(Role::Primary), request.target_host.as_deref()))
         } else {
@@ -155,12 +197,14 @@ impl Replica {
                 MoveReason::CopiedDamage(agent) => {
                     self.spares.find_by_host(agent).map(|spare| spare.host.clone())
                 }
-                MoveReason::SharedRack => self.choose_separate_host(context, &mut plan),
+                MoveReason::SharedRack | MoveReason::IsolatedBackup => {
+                    self.choose_separate_host(context, &mut plan)
+                }
                 _ => self.choose_migration_target(context, &mut plan),
             };
             plan.target.take_if(|host| !self.is_migration_target(context, reason, host));
             // The search for another rack may have begun long ago.
-            if reason == MoveReason::SharedRack {
+            if matches!(reason, MoveReason::SharedRack | MoveReason::IsolatedBackup) {
                 plan.start_step = self.execution.submitted_step;
             }
         }
@@ -174,14 +218,22 @@ impl Replica {
         reason: MoveReason,
         host: &HostIdentity,
     ) -> bool {
+        // The hand-over that follows needs the host that it names.
+        let is_reserved = (self.migration_request.as_ref())
+            .is_some_and(|request| request.target_host.as_ref() == Some(&host.name));
+        let is_in_own_rack = |host: &HostIdentity| host.rack == self.identity.host.rack;
         let suits_reason = match reason {
             MoveReason::Request(_) => self.get_peer().is_some_and(|it| it.host.name != host.name),
-            // The hand-over that follows needs the host that it names.
-            MoveReason::MemoryDrift => (self.migration_request.as_ref())
-                .is_none_or(|request| request.target_host.as_ref() != Some(&host.name)),
+            MoveReason::MemoryDrift => !is_reserved,
             // No other host can get that memory, so even a draining one must serve.
             MoveReason::CopiedDamage(_) => return true,
-            MoveReason::SharedRack => host.rack != self.identity.host.rack,
+            MoveReason::SharedRack => !is_in_own_rack(host),
+            MoveReason::IsolatedBackup => {
+                !is_reserved
+                    && !context.environment.is_isolated(host.agent)
+                    && (!is_in_own_rack(host)
+                        || self.get_peer().is_some_and(|it| is_in_own_rack(&it.host)))
+            }
         };
         // If the backup failed meanwhile, a spare on this host would put both members here.
         suits_reason
@@ -191,7 +243,8 @@ impl Replica {
             && !self.spares.is_excluded(context.now, host.agent)
     }
 
-    /// Returns a host in another rack. It is that of a spare if possible, which needs no copy.
+    /// Returns a host in another rack, or any host for an isolated backup in this rack. It is that of
+    /// a spare if possible, which needs no copy.
     fn choose_separate_host<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -208,7 +261,14 @@ impl Replica {
             return spare.map(|spare| spare.host.clone());
         }
         plan.next_choice_at = context.now + RACK_SEARCH_INTERVAL.mul_f32(0.5 + self.random.f32());
-        let request = self.create_placement_request(context.now, Purpose::SeparatedBackup, &[]);
+        let own_host = &self.identity.host;
+        let request = if plan.reason == MoveReason::IsolatedBackup
+            && self.get_peer()?.host.rack == own_host.rack
+        {
+            self.create_placement_request(context.now, Purpose::MigratedBackup, &[own_host])
+        } else {
+            self.create_placement_request(context.now, Purpose::SeparatedBackup, &[])
+        };
         context.environment.choose_host(&request)
     }
 

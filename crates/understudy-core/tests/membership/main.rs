@@ -3,6 +3,7 @@
 mod admission;
 mod balance;
 mod cells;
+mod connectivity;
 mod cpu;
 mod cpu_meter;
 mod detection;

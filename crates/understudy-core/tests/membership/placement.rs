@@ -11,7 +11,7 @@ use understudy_protocol::records::{HostLiveness, HostLoad};
 use crate::create_records;
 use crate::fleet::{Fleet, MATCH_MEMORY_BYTES, Match};
 
-fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<usize> {
+pub fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<usize> {
     fleet.exchange_heartbeats(Duration::from_secs(5));
     let choices: BTreeSet<_> =
         (0..100).filter_map(|_| fleet.choose_host(0, purpose, members)).collect();

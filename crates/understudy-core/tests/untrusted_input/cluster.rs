@@ -105,6 +105,10 @@ impl Environment for Effects {
         false
     }
 
+    fn is_isolated(&self, _: AgentId) -> bool {
+        false
+    }
+
     fn is_draining(&self, _: AgentId) -> bool {
         false
     }

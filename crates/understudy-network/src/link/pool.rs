@@ -1,6 +1,6 @@
 //! The connecting side of links, with reuse of idle ones.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -19,6 +19,19 @@ const MAX_IDLE_LINK_COUNT: usize = 256;
 
 /// An idle link is closed well before the other end gives up on it.
 const MAX_IDLE_AGE: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
+
+/// A partner is failing after this many failed connections in a row. One can result from a pause.
+const MIN_FAILURE_COUNT: u32 = 2;
+
+/// Failures are forgotten this long after the latest, which bounds them by the number of recent partners.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(15);
+
+/// The consecutive failed connections to one partner.
+#[derive(Debug)]
+struct ConnectionFailures {
+    count: u32,
+    latest_at: Instant,
+}
 
 #[derive(Debug)]
 struct IdleLink {
@@ -41,6 +54,7 @@ struct PoolState {
     /// Oldest first.
     idle_links: VecDeque<IdleLink>,
     connecting_partners: HashSet<AgentId>,
+    failures: HashMap<AgentId, ConnectionFailures>,
 }
 
 /// Opens links to other agents. Clones share the idle links.
@@ -79,7 +93,9 @@ impl LinkPool {
         if !link.frames.is_reusable() {
             return;
         }
-        let idle_links = &mut self.lock_state().idle_links;
+        let mut state = self.lock_state();
+        state.failures.remove(&link.peer_agent);
+        let idle_links = &mut state.idle_links;
         let similar_links =
             idle_links.iter().filter(|idle| idle.has_target(link.peer_agent, link.priority));
         if similar_links.count() == MAX_IDLE_LINKS_PER_AGENT {
@@ -101,6 +117,7 @@ impl LinkPool {
     pub fn maintain_links(&self, partners: impl IntoIterator<Item = HostIdentity>) {
         let mut state = self.lock_state();
         state.idle_links.retain_mut(IdleLink::is_usable);
+        state.failures.retain(|_, failures| failures.latest_at.elapsed() < FAILURE_LIFETIME);
         for host in partners {
             if state.idle_links.iter().any(|idle| idle.has_target(host.agent, Priority::Seeding))
                 || !state.connecting_partners.insert(host.agent)
@@ -111,10 +128,29 @@ impl LinkPool {
             tokio::spawn(async move {
                 match pool.open_link(&host, Priority::Seeding).await {
                     Ok(link) => pool.release_link(link),
-                    Err(error) => tracing::debug!(host = host.name, %error, "connecting failed"),
+                    Err(error) => pool.record_failure(&host, &error),
                 }
                 pool.lock_state().connecting_partners.remove(&host.agent);
             });
+        }
+    }
+
+    /// Returns the partners to which [`Self::maintain_links`] keeps failing to connect.
+    pub fn list_failing_partners(&self) -> Vec<AgentId> {
+        let state = self.lock_state();
+        let failures = state.failures.iter().filter(|(_, it)| it.count >= MIN_FAILURE_COUNT);
+        failures.map(|(agent, _)| *agent).collect()
+    }
+
+    fn record_failure(&self, host: &HostIdentity, error: &LinkError) {
+        let mut state = self.lock_state();
+        let count = state.failures.get(&host.agent).map_or(1, |it| it.count.saturating_add(1));
+        state.failures.insert(host.agent, ConnectionFailures { count, latest_at: Instant::now() });
+        drop(state);
+        if count == MIN_FAILURE_COUNT {
+            tracing::warn!(host = host.name, %error, "cannot open a link to a host whose heartbeats arrive");
+        } else {
+            tracing::debug!(host = host.name, %error, "connecting failed");
         }
     }
 

@@ -8,6 +8,7 @@ mod drift;
 mod fleet;
 mod former_members;
 mod gateways;
+mod isolated_hosts;
 mod long_steps;
 mod migrations;
 mod new_copies;

@@ -1,10 +1,12 @@
 //! `match migrate` succeeds only if a migration has moved the member.
 
-use std::thread;
+use std::process::Command;
 use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::Signal;
-use understudy_testing::wait_until;
+use understudy_operator::AgentConfig;
+use understudy_testing::{enter_network_namespace, expect_success, wait_until};
 
 use crate::results::MEMBER_OPTIONS;
 use crate::support::{TIMEOUT, TestCluster};
@@ -85,4 +87,33 @@ fn a_move_of_the_backup_to_an_unavailable_target_yields_to_a_drain_of_the_primar
             cluster.signal_host(host, Signal::CONT);
         }
     });
+}
+
+#[test]
+fn the_rebalancer_withdraws_a_move_whose_target_is_drained() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster =
+        TestCluster::start_cluster("--hosts 4 --failure-timeout 60s --second-spares false");
+    cluster.run_command("host drain host-4");
+    for index in 0..12 {
+        cluster.start_match(&format!("match-{index}"), "");
+    }
+    // A link to host-4 opens, but no copy completes.
+    let config = AgentConfig::load_file(cluster.get_path("cluster/hosts/host-4/agent.toml"));
+    let port = config.unwrap().peer_address.port();
+    let run_nft = |command: &str| expect_success(Command::new("nft").arg(command));
+    run_nft(&format!(
+        "add table ip copies; add chain ip copies input {{ type filter hook input priority 0; }}; \
+         add rule ip copies input tcp dport {port} meta length > 8000 counter drop"
+    ));
+    cluster.run_command("host uncordon host-4");
+    wait_until(|| !run_nft("list table ip copies").contains("packets 0 "), 3 * TIMEOUT);
+    cluster.run_command("host drain host-4");
+    let has_withdrawn = |number| {
+        let path = cluster.get_path(format!("cluster/hosts/host-{number}/agent.log"));
+        fs::read_to_string(path).unwrap().contains("or accepts no replicas")
+    };
+    wait_until(|| (1..=3).any(has_withdrawn), TIMEOUT);
 }
