@@ -103,7 +103,7 @@ pub(super) async fn deliver_signal_once(
     let mut stored = attempt.store_attempt(&state.arbiter).await?;
     if stored == attempt {
         match signal_member(state, &view, &view.get_record().primary, command).await {
-            Ok(()) => {
+            Ok(_) => {
                 let committed = SignalAttempt { is_committed: true, ..attempt };
                 // Without this write, a repeat of the command only reports an unknown outcome.
                 if let Err(error) = committed.store_attempt(&state.arbiter).await {

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode};
+use axum::response::{IntoResponse, Response};
 use tokio::time::{sleep, timeout};
 use understudy_core::replica::SignalCommand;
 use understudy_operator::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, MatchQuery, SignalRequest};
 use understudy_operator::client::format_match_path;
-use understudy_operator::client::transport::ApiRequest;
+use understudy_operator::client::transport::{ApiRequest, parse_header};
 use understudy_protocol::ids::{MatchId, SignalId};
 use understudy_protocol::records::Member;
 
@@ -27,6 +28,14 @@ const SIGNAL_RANGE: RangeInclusive<u8> = 1..=64;
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A primary answers within a second, unless the thread that runs it hangs.
 pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// In the response to a forwarded signal, the stop age in milliseconds: the time since the program
+/// received the SIGTERM of a stop. An agent of an earlier release omits it.
+const STOP_AGE_HEADER: &str = "understudy-stop-age-milliseconds";
+
+fn create_forwarded_response(stop_age: Duration) -> Response {
+    (StatusCode::NO_CONTENT, [(STOP_AGE_HEADER, stop_age.as_millis().to_string())]).into_response()
+}
 
 /// Send a signal to the program, through the log.
 #[utoipa::path(
@@ -47,7 +56,7 @@ pub(super) async fn signal_match(
     IsForwarded(is_forwarded): IsForwarded,
     headers: HeaderMap,
     JsonBody(request): JsonBody<SignalRequest>,
-) -> ApiResult<StatusCode> {
+) -> ApiResult<Response> {
     let number = request.signal;
     if !SIGNAL_RANGE.contains(&number) {
         return Err(RequestError::reject_request(format!("signal is {number}; expected 1 to 64")));
@@ -70,7 +79,7 @@ pub(super) async fn signal_match(
     if let Some(match_id) = match_id.filter(|_| forwarded_id.is_some()) {
         match state.node.signal_match(MatchId(match_id), command).await {
             Err(CommandError::NotHosted) => {}
-            result => return result.map(|()| StatusCode::NO_CONTENT).map_err(convert_error),
+            result => return result.map(create_forwarded_response).map_err(convert_error),
         }
     }
     let view = state.read_match(&name, expected_id).await?;
@@ -80,17 +89,20 @@ pub(super) async fn signal_match(
     } else if key.is_none() {
         accept_anonymous_signal(&state, &view, number).await?;
     } else {
-        accept_forwarded_signal(&state, &view, command).await?;
+        return accept_forwarded_signal(&state, &view, command)
+            .await
+            .map(create_forwarded_response);
     }
-    Ok(StatusCode::NO_CONTENT)
+    Ok(StatusCode::NO_CONTENT.into_response())
 }
 
 /// Gives `command` to the replica on this host. The host of the backup passes it to the primary.
+/// Returns the stop age.
 pub(super) async fn accept_forwarded_signal(
     state: &ApiState,
     view: &MatchView,
     command: SignalCommand,
-) -> ApiResult<()> {
+) -> ApiResult<Duration> {
     let record = view.get_record();
     if record.backup.host.name == state.host_name {
         signal_member(state, view, &record.primary, command).await
@@ -113,7 +125,7 @@ async fn signal_locally(
     state: &ApiState,
     view: &MatchView,
     command: SignalCommand,
-) -> ApiResult<()> {
+) -> ApiResult<Duration> {
     state.node.signal_match(view.get_record().descriptor.id, command).await.map_err(convert_error)
 }
 
@@ -125,12 +137,13 @@ fn convert_error(error: CommandError) -> RequestError {
 }
 
 /// Gives `command` to the host of `member`. That of the backup passes it to the primary.
+/// Returns the stop age.
 pub(super) async fn signal_member(
     state: &ApiState,
     view: &MatchView,
     Member { host, .. }: &Member,
     command: SignalCommand,
-) -> ApiResult<()> {
+) -> ApiResult<Duration> {
     let create_error = || {
         RequestError::new(ErrorCode::HostUnavailable, format!("host {} does not answer", host.name))
     };
@@ -147,21 +160,25 @@ pub(super) async fn signal_member(
             return signal_locally(state, view, command).await;
         }
         let record = &view.hosts.0[&host.name].record.value;
-        state.forward_request(record, request, SHORT_PROBE_TIMEOUT).await.map(drop)
+        let response = state.forward_request(record, request, SHORT_PROBE_TIMEOUT).await?;
+        Ok(Duration::from_millis(parse_header(response.headers(), STOP_AGE_HEADER).unwrap_or(0)))
     };
     timeout(ATTEMPT_TIMEOUT, attempt).await.map_err(|_| create_error())?
 }
 
 /// Repeats `command` to the primary and to its successors until it is committed. It fails with
 /// `Conflict` if the match is over or lost, and with `Timeout` if it is frozen for `frozen_timeout`.
+/// Returns the stop age.
 pub(super) async fn deliver_signal(
     state: &ApiState,
     mut view: MatchView,
     command: SignalCommand,
     frozen_timeout: Duration,
-) -> ApiResult<()> {
+) -> ApiResult<Duration> {
     if view.is_on_first_release() && command.number != SignalCommand::KILL.number {
-        return deliver_signal_once(state, view, command, frozen_timeout).await;
+        return deliver_signal_once(state, view, command, frozen_timeout)
+            .await
+            .map(|()| Duration::ZERO);
     }
     let deadline = Instant::now() + frozen_timeout;
     loop {
@@ -170,7 +187,7 @@ pub(super) async fn deliver_signal(
         let record = view.get_record();
         // The signal may have ended the match before its commit was reported.
         if record.end.as_ref().is_some_and(|end| end.latest_signal == Some(command.id)) {
-            return Ok(());
+            return Ok(Duration::ZERO);
         }
         view.require_running()?;
         // This agent may be cut off from a primary that plays.

@@ -71,11 +71,16 @@ async fn end_match(
     let phases = [(SignalCommand::TERMINATE, grace_period), (SignalCommand::KILL, FROZEN_TIMEOUT)];
     for (command, exit_timeout) in phases.into_iter().filter(|(_, timeout)| !timeout.is_zero()) {
         let frozen_timeout = exit_timeout.max(FROZEN_TIMEOUT);
-        if !is_delivered(&state, &view, command, frozen_timeout).await? {
+        let requested_at = Instant::now();
+        let stop_age = try_deliver_signal(&state, &view, command, frozen_timeout).await?;
+        // An earlier request has sent SIGTERM, and its agent may have died before the SIGKILL was due.
+        let elapsed_grace_period = (stop_age.filter(|_| command == SignalCommand::TERMINATE))
+            .map_or(Duration::ZERO, |age| age.saturating_sub(requested_at.elapsed()));
+        if stop_age.is_none() {
             view = state.reread_match(&view).await?;
             view = abort_match(&state, view, Some(command), frozen_timeout).await?;
         }
-        let deadline = Instant::now() + exit_timeout;
+        let deadline = Instant::now() + exit_timeout.saturating_sub(elapsed_grace_period);
         while view.get_record().end.is_none() && Instant::now() < deadline {
             view = wait_for_end(&state, view, deadline - Instant::now()).await?;
             // A match that is only listed as lost can resume, and then keeps its time to exit.
@@ -90,16 +95,16 @@ async fn end_match(
     abort_match(&state, view, None, FROZEN_TIMEOUT).await
 }
 
-/// Returns whether `command` is committed within `timeout`.
-async fn is_delivered(
+/// Returns the time since the SIGTERM of a stop, or `None` unless `command` is committed within `timeout`.
+async fn try_deliver_signal(
     state: &ApiState,
     view: &MatchView,
     command: SignalCommand,
     timeout: Duration,
-) -> ApiResult<bool> {
+) -> ApiResult<Option<Duration>> {
     match deliver_signal(state, view.clone(), command, timeout).await {
-        Err(error) if matches!(error.0.code, ErrorCode::Conflict | ErrorCode::Timeout) => Ok(false),
-        result => result.map(|()| true),
+        Err(error) if matches!(error.0.code, ErrorCode::Conflict | ErrorCode::Timeout) => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -144,7 +149,7 @@ async fn abort_match(
             Ok(false) => "its hosts run, but cannot reach the arbiter".into(),
             Err(RequestError(error)) => {
                 if let Some(command) = pending_signal
-                    && is_delivered(state, &view, command, Duration::ZERO).await?
+                    && try_deliver_signal(state, &view, command, Duration::ZERO).await?.is_some()
                 {
                     break;
                 }

@@ -14,22 +14,25 @@ const SIGNAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 impl Node {
     /// Logs `command` for the match, whose primary is on this host, and returns once that is committed.
     /// After [`CommandError::NotHosted`] or [`CommandError::Uncommitted`] it may still be delivered.
+    /// The result is that of `Replica::get_stop_age`.
     pub async fn signal_match(
         &self,
         id: MatchId,
         command: SignalCommand,
-    ) -> Result<(), CommandError> {
+    ) -> Result<Duration, CommandError> {
         let deadline = read_host_time() + SIGNAL_COMMIT_TIMEOUT;
         while read_host_time() < deadline {
             let state = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
                 let replicas = slots.map(|slot| slot.replica);
                 let primaries = replicas.filter(|replica| replica.get_role() == Role::Primary);
                 let primary = primaries.max_by_key(|replica| replica.get_epoch())?;
-                primary.request_signal(read_host_time(), command)
+                let now = read_host_time();
+                Some((primary.request_signal(now, command)?, primary.get_stop_age(now)))
             });
-            match state.await.ok_or(CommandError::NotHosted)? {
+            let (state, stop_age) = state.await.ok_or(CommandError::NotHosted)?;
+            match state {
                 SignalState::Pending => tokio::time::sleep(COMMIT_POLL_INTERVAL).await,
-                SignalState::Committed => return Ok(()),
+                SignalState::Committed => return Ok(stop_age),
                 SignalState::Refused => return Err(CommandError::TooManySignals),
             }
         }

@@ -27,7 +27,7 @@ use super::ending::DeliveryTimes;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::memory_comparison::MemoryScan;
 use super::outbound_metadata::OutboundMetadata;
-use super::signals::SignalHistory;
+use super::signals::{SignalCommand, SignalHistory};
 use super::timeouts::{BLOCKED_STEP_TIMEOUT, MAX_BLOCKED_ALLOWANCE};
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};
@@ -178,6 +178,8 @@ pub(super) struct Execution {
     pub submitted_step: Step,
     /// When the process could start the oldest running record, or else finished the latest.
     pub started_at: HostTime,
+    /// When this replica first finished a step whose latest signal was the SIGTERM of a stop.
+    pub stop_signaled_at: Option<HostTime>,
     /// The part of the running step in which the process or its host was stopped, up to `observed_at`.
     blocked_duration: Duration,
     observed_at: HostTime,
@@ -205,6 +207,7 @@ impl Execution {
             running_records: ByteQueue::default(),
             submitted_step: step,
             started_at: now,
+            stop_signaled_at: None,
             blocked_duration: Duration::ZERO,
             observed_at: now,
             is_blocked: false,
@@ -324,6 +327,9 @@ impl Execution {
             self.memory_digests.push_back((step, running_digest));
         }
         metadata.signals.apply_record(&record);
+        if metadata.signals.get_latest_id() == Some(SignalCommand::TERMINATE.id) {
+            self.stop_signaled_at.get_or_insert(now);
+        }
         metadata.header = record.header;
         metadata.status = output.status;
         metadata.digest = digest;

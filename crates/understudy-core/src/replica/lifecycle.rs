@@ -42,6 +42,11 @@ impl Replica {
         Some(self.sequencer.signals.push_signal(now, command, &metadata.signals, is_retained))
     }
 
+    /// Returns a lower bound on the time since the program received the SIGTERM of a stop, or zero.
+    pub fn get_stop_age(&self, now: HostTime) -> Duration {
+        self.execution.stop_signaled_at.map_or(Duration::ZERO, |time| now - time)
+    }
+
     /// Returns whether the next signal waits for an answer of the backup. A primary runs a few steps after
     /// the failure of its backup, and an abort would make the effects of a signal in them final.
     pub(super) fn is_signal_deferred(&mut self) -> bool {

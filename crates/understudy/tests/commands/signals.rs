@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use rustix::process::Signal;
@@ -75,6 +76,25 @@ fn repeated_stops_send_one_sigterm_across_a_takeover() {
     assert_eq!(summary["exit_status"], json!({"signaled": 9}));
     assert!(first_stop.wait().unwrap().success());
     assert_eq!(count_signals(&cluster, "SIGTERM"), 1);
+}
+
+#[test]
+fn a_repeated_stop_counts_its_timeout_from_the_first_sigterm() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 60s");
+    let options = "--primary-host host-3 --backup-host host-4";
+    cluster.run_command(&format!(
+        "match start --name one --udp 7000 {options} -- ./counter reporting"
+    ));
+    let mut first_stop = cluster.create_command("match stop one --timeout 10m").spawn().unwrap();
+    wait_until(|| count_signals(&cluster, "SIGTERM") > 0, TIMEOUT);
+    let grace_period = Duration::from_secs(30);
+    thread::sleep(grace_period);
+    cluster.run_command("match migrate one --from host-3");
+    let started_at = Instant::now();
+    let summary = cluster.read_json("match stop one --timeout 30s");
+    assert!(started_at.elapsed() < grace_period, "{:?}", started_at.elapsed());
+    assert_eq!(summary["exit_status"], json!({"signaled": 9}));
+    assert!(first_stop.wait().unwrap().success());
 }
 
 #[test]
