@@ -16,6 +16,7 @@ It wins only if that computation ends, so a backup that has skipped a finite one
 This also covers a loop of cheap syscalls, whose steps are short, in a match without a spare.
 
 **The mirror image.** The repair after a vote uses the pages of the spare, so no replaying spare was left. If the next step of the intact primary was long too, the outvoted backup took over. Its step times no longer count.
+A damaged primary that skipped or crashed in a step in which the other replicas were preempted overwrote them, since a preemption ended every vote. The backup now takes over; see `primary_that_skips_an_interrupted_computation_is_outvoted` and `preempted_backup_takes_over_from_a_primary_that_has_crashed_in_that_step`.
 
 **Test.** `interrupted_loop_of_the_primary_does_not_overwrite_the_backup`, `backup_that_skips_an_interrupted_computation_is_outvoted`, `backup_that_skips_an_interrupted_computation_loses_once_that_ends`.
 

@@ -355,8 +355,10 @@ impl Replica {
                 })
             });
         // After a preemption the replicas differ without a fault.
-        if (self.preempted_step.is_some() && !is_preemption_disputed) || backup.was_preempted {
+        if (self.preempted_step.is_some() || backup.was_preempted) && !is_preemption_disputed {
             vote.verdict = Verdict::BackupDrifted;
+        } else if backup.was_preempted && vote.verdict == Verdict::Pending {
+            (vote.verdict, vote.timer) = (Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT), None);
         }
         if vote.verdict == Verdict::Pending {
             vote.verdict = self.decide_vote(context, &mut vote);
@@ -447,6 +449,7 @@ impl Replica {
                     && let Some(backup) =
                         state.progress.get_acknowledgement().filter(|it| !it.is_blocked)
                     && (backup.was_interrupted
+                        || backup.was_preempted
                         || (vote.is_unconfirmed
                             && !vote.has_offered_hand_over
                             && backup_step >= self.execution.get_executed_step())

@@ -70,9 +70,9 @@ impl Replica {
             return decide(loss_cause);
         }
         let backup = self.role.get_backup_progress();
-        let was_preempted = self.preempted_step.is_some()
-            && (!self.is_preemption_disputed() || self.has_backup_lost_vote());
-        if was_preempted || backup.is_some_and(FollowerProgress::was_preempted) {
+        let was_preempted =
+            self.preempted_step.is_some() || backup.is_some_and(FollowerProgress::was_preempted);
+        if was_preempted && (!self.is_preemption_disputed() || self.has_backup_lost_vote()) {
             return decide(ReconfigurationCause::Preemption);
         }
         let has_backup_drifted =

@@ -197,7 +197,24 @@ fn backup_that_skips_an_interrupted_computation_is_outvoted() {
 #[test]
 fn primary_that_skips_an_interrupted_computation_is_outvoted() {
     let empty_pause = plan_fault(START, Spare, Fault::Pause, 0);
-    for computation in [(2, 1_000, false), (8, 1_000, false), (100, 30, false)] {
+    for computation in
+        [(2, 1_000, false), (8, 1_000, false), (1, 1_000, true), (3, 1_000, true), (100, 30, false)]
+    {
         assert_intact_member_wins(&[empty_pause], Primary, &[Backup, Spare], computation);
     }
+}
+
+#[test]
+fn preempted_backup_takes_over_from_a_primary_that_has_crashed_in_that_step() {
+    let computation = Fault::ProlongTick {
+        step_count: 2,
+        step_duration: 1_000 * MILLISECOND,
+        is_preempted: true,
+    };
+    let faults = [
+        plan_fault(START, Primary, Fault::CrashProgram, 0),
+        plan_fault(START, Backup, computation, 0),
+    ];
+    let outcomes = run_variants(2, &faults, |it| it.matches[0].wakes_on_input = false);
+    assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
 }

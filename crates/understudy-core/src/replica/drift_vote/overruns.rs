@@ -4,6 +4,7 @@
 //! spare contradicts the backup, the primary therefore wins a vote only once the computation has finished.
 
 use understudy_protocol::ids::Step;
+use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::HostTime;
 
 use super::{DriftVote, Verdict};
@@ -11,6 +12,7 @@ use crate::replica::Replica;
 use crate::replica::advance_context::AdvanceContext;
 use crate::replica::execution::StepSummary;
 use crate::replica::role::RoleState;
+use crate::replica::spare::Spare;
 use crate::replica::timeouts::{
     COMPUTATION_TIMEOUT, DRIFT_TAKEOVER_TIMEOUT, FIRST_DRIFT_VOTE_TIMEOUT,
 };
@@ -67,11 +69,27 @@ impl Replica {
         self.get_drift_verdict() == Some(Verdict::Pending) && self.find_overrun_start().is_some()
     }
 
-    /// Returns whether this primary alone was preempted, in a step that was short on its backup.
+    /// Returns whether one member was preempted in a step that was short on the other, and the fault may be
+    /// this primary's: it alone was preempted, or it alone has finished that step.
     pub(in crate::replica) fn is_preemption_disputed(&self) -> bool {
-        matches!(&self.role, RoleState::Primary(state)
-            if state.overrun_detector.is_preemption_unconfirmed
-                && state.progress.get_acknowledgement().is_some_and(|it| !it.has_exited && !it.was_preempted))
+        let RoleState::Primary(state) = &self.role else { return false };
+        let detector = &state.overrun_detector;
+        let has_crashed =
+            matches!(self.execution.metadata.status.exit_status, Some(ExitStatus::Signaled(_)));
+        state.progress.get_acknowledgement().is_some_and(|backup| match backup.was_preempted {
+            _ if backup.has_exited => false,
+            false => detector.is_preemption_unconfirmed,
+            true => {
+                self.preempted_step.is_none()
+                    && state.progress.drift_step.is_some_and(|step| {
+                        (has_crashed || Some(step) <= state.overdue_step)
+                            && !self
+                                .list_voters()
+                                .filter_map(Spare::get_progress)
+                                .any(|it| it.has_confirmed(step))
+                    })
+            }
+        })
     }
 
     /// Returns the verdict of a `vote` that has ended without a spare that confirms the backup.
