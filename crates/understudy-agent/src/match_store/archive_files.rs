@@ -53,21 +53,41 @@ fn find_synced_path(path: &Path) -> Option<PathBuf> {
     (path.extension()? == UNSYNCED_EXTENSION).then(|| path.with_extension("").with_extension(""))
 }
 
+/// An archive that has been written, and not synced.
+pub(super) struct WrittenArchive {
+    file: File,
+    unsynced_path: PathBuf,
+}
+
+impl WrittenArchive {
+    /// Syncs the content, or removes the archive. Linux reports a failed writeback to each descriptor that
+    /// was open then, but to a later one only if no other has seen it.
+    pub fn sync_content(self) -> io::Result<()> {
+        self.file.sync_all().inspect_err(|_| {
+            TRUSTED_PATHS.lock().remove(&self.unsynced_path);
+            let synced_path = find_synced_path(&self.unsynced_path);
+            for path in [self.unsynced_path].into_iter().chain(synced_path) {
+                let _ = fs::remove_file(path);
+            }
+        })
+    }
+}
+
 /// Creates the archive `name` in `directory` if `write_archive` succeeds. It is not synced yet.
 pub(super) fn store_archive(
     directory: &Path,
     name: &str,
     write_archive: impl FnOnce(&mut (dyn Write + Send)) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<WrittenArchive> {
     create_private_directory(directory)?;
     let file = NamedTempFile::new_in(directory)?;
     let mut writer = HashingWriter { file: file.as_file(), hasher: blake3::Hasher::new() };
     write_archive(&mut writer)?;
     let path = get_unsynced_path(&directory.join(name), &writer.hasher);
     File::create(get_checksum_path(directory, name, &writer.hasher))?;
-    file.persist(&path)?;
-    TRUSTED_PATHS.lock().insert(path);
-    Ok(())
+    let file = file.persist(&path)?;
+    TRUSTED_PATHS.lock().insert(path.clone());
+    Ok(WrittenArchive { file, unsynced_path: path })
 }
 
 /// Gives the file `path`, which has just been synced, its final name if it is a trusted archive.

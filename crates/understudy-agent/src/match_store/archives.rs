@@ -18,9 +18,9 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{MatchOutcome, MatchRecord};
 use understudy_supervisor::{ExportDelay, SnapshotError, SnapshotPort};
 
-use super::archive_files::{open_archive, store_archive};
+use super::archive_files::{WrittenArchive, open_archive, store_archive};
 use super::segments::create_private_directory;
-use super::sync::sync_directory;
+use super::sync::sync_archive;
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{
     DiskTimeout, FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation,
@@ -150,7 +150,7 @@ async fn save_archive(
     replica: ReplicaId,
     snapshots: SnapshotPort,
     mut is_exit_waiting: watch::Receiver<bool>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<WrittenArchive> {
     let (output_directory, is_urgent) = (directory.to_owned(), is_exit_waiting.clone());
     let mut export = pin!(run_export(move |report_hang| {
         let started_at = Instant::now();
@@ -197,35 +197,44 @@ impl MatchStore {
         let guard = ExportGuard { exports: self.exports.clone(), match_id };
         let directory = self.get_directory(match_id);
         let is_exit_waiting = self.is_exit_waiting.subscribe();
-        let unsaved_files = self.unsaved_files.clone();
+        let registration = self.unsaved_files.register_export((match_id, replica));
         async move {
-            let attempt_export =
-                || save_archive(&directory, replica, snapshots.clone(), is_exit_waiting.clone());
-            let mut result = attempt_export().await;
-            let mut guard = Some(guard);
-            if let Some(error) = result.as_ref().err().filter(|error| is_disk_error(error)) {
-                tracing::warn!(%match_id, "the written files stay in the match process: {error:#}");
-                let registration =
-                    unsaved_files.register_process((match_id, replica), snapshots.clone());
-                drop(guard.take());
-                let mut delay = FIRST_RETRY_DELAY;
-                while result.as_ref().is_err_and(is_disk_error)
-                    && tokio::time::timeout(delay, registration.wait_until_discarded())
-                        .await
-                        .is_err()
-                {
-                    (result, delay) = (attempt_export().await, 2 * delay);
+            let (mut guard, mut delay) = (Some(guard), FIRST_RETRY_DELAY);
+            let error = loop {
+                let attempt = async {
+                    let archive = save_archive(
+                        &directory,
+                        replica,
+                        snapshots.clone(),
+                        is_exit_waiting.clone(),
+                    );
+                    let archive = archive.await?;
+                    drop(guard.take());
+                    sync_archive(directory.clone(), archive).await
+                };
+                let Err(error) = attempt.await else { return Ok(()) };
+                if !is_disk_error(&error) {
+                    break error;
                 }
-            }
-            if let Err(error) = result {
-                let reason = format!("{error:#}");
-                let write_reason = move |_: &_| fs::write(directory.join(ERROR_NAME), reason);
-                let _ = run_file_operation(FILE_TIMEOUT, write_reason).await;
-                return Err(error);
-            }
-            drop(guard);
-            sync_directory(directory).await
+                tracing::warn!(%match_id, "the written files stay in the match process: {error:#}");
+                registration.record_refusal(snapshots.clone());
+                drop(guard.take());
+                if tokio::time::timeout(delay, registration.wait_until_discarded()).await.is_ok() {
+                    break error;
+                }
+                delay *= 2;
+            };
+            let reason = format!("{error:#}");
+            let write_reason = move |_: &_| fs::write(directory.join(ERROR_NAME), reason);
+            let _ = run_file_operation(FILE_TIMEOUT, write_reason).await;
+            Err(error)
         }
+    }
+
+    /// Returns once the exit of the agent waits, and no export of `match_id` makes its first attempt.
+    pub async fn wait_for_blocked_exit(&self, match_id: MatchId) {
+        self.unsaved_files.wait_for_first_attempts(match_id).await;
+        drop(self.is_exit_waiting.subscribe().wait_for(|is_waiting| *is_waiting).await);
     }
 
     /// Returns an archive of the files of a running match, or `None` if they exceed `max_bytes`. The
@@ -260,12 +269,9 @@ impl MatchStore {
 
     /// Returns once no final export of `match_id` runs. It fails if the disk is hung.
     pub async fn wait_for_export(&self, match_id: MatchId) -> anyhow::Result<()> {
-        let end = self.wait_for_export_without_timeout(match_id);
+        let mut exports = self.exports.subscribe();
+        let end = async { drop(exports.wait_for(|exports| !exports.contains(&match_id)).await) };
         wait_while_disk_answers(&self.get_directory(match_id), end).await
-    }
-
-    pub async fn wait_for_export_without_timeout(&self, match_id: MatchId) {
-        drop(self.exports.subscribe().wait_for(|exports| !exports.contains(&match_id)).await);
     }
 
     /// Returns the files of the end that `record` has, once a running export has finished. A directory of
@@ -316,9 +322,10 @@ impl MatchStore {
     ) -> impl FnOnce() -> anyhow::Result<()> + use<R> {
         let directory = self.get_directory(match_id);
         move || {
-            store_archive(&directory, COPY_NAME, |output| {
+            let archive = store_archive(&directory, COPY_NAME, |output| {
                 Ok(io::copy(&mut source, output).map(drop)?)
-            })
+            });
+            Ok(archive?.sync_content()?)
         }
     }
 

@@ -10,7 +10,7 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
 
-use super::archive_files::finish_sync;
+use super::archive_files::{WrittenArchive, finish_sync};
 use super::checksums::remove_own_checksums;
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
@@ -51,6 +51,15 @@ fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
 /// Syncs the directory of a match with its files, and gives its archives their final names.
 pub(super) async fn sync_directory(directory: PathBuf) -> anyhow::Result<()> {
     run_file_operation(SYNC_TIMEOUT, move |progress| sync_entries(&directory, progress)).await
+}
+
+/// Does the same after the sync of `archive`, which is in `directory`.
+pub(super) async fn sync_archive(
+    directory: PathBuf,
+    archive: WrittenArchive,
+) -> anyhow::Result<()> {
+    run_file_operation(SYNC_TIMEOUT, move |_| archive.sync_content()).await?;
+    sync_directory(directory).await
 }
 
 impl MatchStore {

@@ -1,4 +1,4 @@
-//! Final files that the disk has refused, and that therefore exist only in their match process.
+//! Final files that no disk has synced yet, and that therefore stay in their match process.
 
 use std::collections::HashMap;
 
@@ -8,34 +8,55 @@ use understudy_supervisor::SnapshotPort;
 
 type Key = (MatchId, ReplicaId);
 
+/// An entry has the port of its process once the disk has refused the files.
+type Entries = HashMap<Key, Option<SnapshotPort>>;
+
 /// It is bounded by the match processes of the host. Clones share the entries.
 #[derive(Clone, Default)]
-pub(crate) struct UnsavedFiles(watch::Sender<HashMap<Key, SnapshotPort>>);
+pub(crate) struct UnsavedFiles(watch::Sender<Entries>);
 
 /// Removes its entry when it is dropped.
 pub(super) struct Registration(UnsavedFiles, Key);
 
+fn has_entry(entries: &Entries, match_id: MatchId, is_refused: bool) -> bool {
+    entries.iter().any(|(key, port)| key.0 == match_id && port.is_some() == is_refused)
+}
+
 impl UnsavedFiles {
-    pub(super) fn register_process(&self, key: Key, snapshots: SnapshotPort) -> Registration {
-        self.0.send_modify(|entries| drop(entries.insert(key, snapshots)));
+    pub(super) fn register_export(&self, key: Key) -> Registration {
+        self.0.send_modify(|entries| drop(entries.insert(key, None)));
         Registration(self.clone(), key)
     }
 
+    /// Returns the process whose files the disk has refused.
     pub(super) fn find_process(&self, key: Key) -> Option<SnapshotPort> {
-        self.0.borrow().get(&key).cloned()
+        self.0.borrow().get(&key)?.clone()
     }
 
+    /// Returns whether a process holds files of `match_id` that the disk has refused.
     pub fn contains_match(&self, match_id: MatchId) -> bool {
-        self.0.borrow().keys().any(|key| key.0 == match_id)
+        has_entry(&self.0.borrow(), match_id, true)
     }
 
-    /// Ends the exports of `match_id`, which then fail.
+    /// Returns once each export of `match_id` has ended, or has been refused by the disk.
+    pub async fn wait_for_first_attempts(&self, match_id: MatchId) {
+        drop(self.0.subscribe().wait_for(|entries| !has_entry(entries, match_id, false)).await);
+    }
+
+    /// Ends the refused exports of `match_id`, which then fail.
     pub fn discard_match(&self, match_id: MatchId) {
-        self.0.send_modify(|entries| entries.retain(|key, _| key.0 != match_id));
+        self.0.send_modify(|it| it.retain(|key, port| key.0 != match_id || port.is_none()));
     }
 }
 
 impl Registration {
+    pub fn record_refusal(&self, snapshots: SnapshotPort) {
+        let Self(UnsavedFiles(entries), key) = self;
+        entries.send_modify(|entries| {
+            entries.entry(*key).and_modify(|port| *port = Some(snapshots));
+        });
+    }
+
     pub async fn wait_until_discarded(&self) {
         let Self(UnsavedFiles(entries), key) = self;
         drop(entries.subscribe().wait_for(|entries| !entries.contains_key(key)).await);

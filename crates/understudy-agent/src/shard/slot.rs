@@ -399,15 +399,30 @@ impl Slot {
         }
         self.answer_start();
         if let Some(export) = self.export.take() {
-            let (hosted, unsaved_files) = (self.hosted.take(), host.store.unsaved_files.clone());
-            host.runtime.spawn(async move {
+            let (process, reservation) =
+                self.hosted.take().map(|it| (it.process, it.reservation)).unzip();
+            let host = host.clone();
+            host.runtime.clone().spawn(async move {
                 let mut export = AbortOnDropHandle::new(export);
                 // The repair task discards unsaved files after a copy, or after the removal of the match.
-                while tokio::time::timeout(FINAL_EXPORT_TIMEOUT, &mut export).await.is_err()
-                    && has_reported_end
-                    && unsaved_files.contains_match(descriptor.id)
-                {}
-                drop(hosted);
+                let wait_for_export = async {
+                    while tokio::time::timeout(FINAL_EXPORT_TIMEOUT, &mut export).await.is_err()
+                        && has_reported_end
+                        && host.store.unsaved_files.contains_match(descriptor.id)
+                    {
+                    }
+                };
+                // An exit hands over unsaved files like stored ones, and fails if no host takes them.
+                let unblock_exit = async {
+                    host.store.wait_for_blocked_exit(descriptor.id).await;
+                    drop(reservation);
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    () = wait_for_export => {}
+                    () = unblock_exit => {}
+                }
+                drop(process);
             });
         }
         None

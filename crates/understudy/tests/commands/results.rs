@@ -106,22 +106,41 @@ fn final_files_outlast_a_fault_of_all_disks() {
     assert_final_files(&cluster);
 }
 
+/// Checks that host-3 gets the final files after `break_disks`.
+async fn check_copy_of_final_files(break_disks: impl Fn(&TestCluster)) {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    break_disks(&cluster);
+    cluster.run_command("match stop one");
+    let arbiter = cluster.connect_arbiter().await;
+    let has_copy = async || {
+        let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
+        record.value.end.unwrap().copy_hosts == ["host-3"]
+    };
+    wait_until_async(has_copy, TIMEOUT).await;
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    assert_final_files(&cluster);
+}
+
 #[tokio::test]
 async fn other_hosts_copy_final_files_that_the_disk_of_a_member_refuses() {
-    for broken_hosts in [&["host-2"][..], &["host-1", "host-2"]] {
-        let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
-        cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
-        broken_hosts.iter().for_each(|host| drop(break_directory(&cluster, host)));
-        cluster.run_command("match stop one");
-        let arbiter = cluster.connect_arbiter().await;
-        let has_copy = async || {
-            let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
-            record.value.end.unwrap().copy_hosts == ["host-3"]
-        };
-        wait_until_async(has_copy, TIMEOUT).await;
-        kill_hosts(&cluster, &["host-1", "host-2"]);
-        assert_final_files(&cluster);
+    for hosts in [&["host-2"][..], &["host-1", "host-2"]] {
+        check_copy_of_final_files(|cluster| {
+            hosts.iter().for_each(|host| drop(break_directory(cluster, host)))
+        })
+        .await;
     }
+}
+
+#[tokio::test]
+async fn other_hosts_copy_final_files_that_a_member_cannot_sync() {
+    // A sync opens each entry of the directory, which fails for a loop of links.
+    check_copy_of_final_files(|cluster| {
+        let directory = get_match_directory(cluster, "host-2");
+        fs::create_dir_all(&directory).unwrap();
+        std::os::unix::fs::symlink("loop", directory.join("loop")).unwrap();
+    })
+    .await;
 }
 
 #[test]

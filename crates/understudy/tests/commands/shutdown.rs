@@ -116,6 +116,19 @@ fn an_agent_whose_results_no_host_takes_fails_and_serves_them_after_its_restart(
 }
 
 #[test]
+fn an_agent_exits_with_an_error_if_no_disk_takes_its_final_files() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
+    let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
+    cluster.start_match("one", "");
+    block_copies(&cluster, "host-1", "one");
+    block_copies(&cluster, "host-2", "one");
+    cluster.run_command("match stop one");
+    cluster.signal_host("host-2", Signal::TERM);
+    agent.send_signal(Signal::TERM);
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+}
+
+#[test]
 fn an_agent_saves_the_files_of_an_aborted_match_before_it_exits() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/many_files.c");

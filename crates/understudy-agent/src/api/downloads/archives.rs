@@ -53,7 +53,9 @@ pub(super) async fn open_local_archive(state: &ApiState, view: &MatchView) -> Ap
         StoredFiles::Archive(file) => stream_file(file),
         StoredFiles::Directory(path) => stream_directory(path),
         StoredFiles::Process(snapshots) => {
-            stream_output(move |writer| Ok(snapshots.export_archive(writer, |_| {})?))
+            // The process ends once a disk has the files, so its errors must not hide that copy.
+            let frames = stream_output(move |writer| Ok(snapshots.export_archive(writer, |_| {})?));
+            return start_body(frames).await.map_err(create_transient_error);
         }
         StoredFiles::Missing(reason) => {
             // A paused member may return.

@@ -378,7 +378,7 @@ impl ApiState {
     /// refused its files. Their process then ends.
     pub(super) async fn duplicate_unsaved_results(&self, record: &MatchRecord) {
         let (store, id) = (self.node.get_store(), record.descriptor.id);
-        store.wait_for_export_without_timeout(id).await;
+        store.unsaved_files.wait_for_first_attempts(id).await;
         if store.unsaved_files.contains_match(id) {
             self.repeat_hand_over(record, COPY_COUNT).await;
             store.unsaved_files.discard_match(id);
