@@ -3,7 +3,7 @@
 //! The end has the wall time of one host, and the clock of any host can be wrong. An agent therefore also
 //! measures for how long it has known of the end.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,18 +20,20 @@ use crate::clock::{read_host_time, read_wall_time};
 /// After this time the wall clock alone decides, since a longer retention may exceed every run of an agent.
 const MAX_OBSERVATION_TIME: Duration = Duration::from_hours(24);
 
-/// The bound on observed ends. On overflow all are forgotten, which only delays their expiry.
+/// The bound on observed ends, and on removals. On overflow all are forgotten, which only delays their expiry.
 const MAX_OBSERVATION_COUNT: usize = 200_000;
 
 pub(crate) struct ExpiryTracker {
     own_retention: Duration,
     /// When this run of the agent first knew of each end.
     observation_times: Mutex<HashMap<MatchId, HostTime>>,
+    /// The matches that an operator has removed. A missing record is no proof, since a restore can cause it.
+    removed_ids: Mutex<HashSet<MatchId>>,
 }
 
 impl ExpiryTracker {
     pub fn new(own_retention: Duration) -> Self {
-        Self { own_retention, observation_times: Mutex::default() }
+        Self { own_retention, observation_times: Mutex::default(), removed_ids: Mutex::default() }
     }
 
     /// Notes that the end of `match_id` is recorded, and returns the time since the first such call.
@@ -46,6 +48,20 @@ impl ExpiryTracker {
 
     pub fn forget_end(&self, match_id: MatchId) {
         self.observation_times.lock().remove(&match_id);
+        self.removed_ids.lock().remove(&match_id);
+    }
+
+    /// Notes that `match remove` has deleted the record of `match_id`.
+    pub fn record_removal(&self, match_id: MatchId) {
+        let mut removed_ids = self.removed_ids.lock();
+        if removed_ids.len() > MAX_OBSERVATION_COUNT {
+            removed_ids.clear();
+        }
+        removed_ids.insert(match_id);
+    }
+
+    pub fn is_removed(&self, match_id: MatchId) -> bool {
+        self.removed_ids.lock().contains(&match_id)
     }
 
     fn get_retention<'a>(

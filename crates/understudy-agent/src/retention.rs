@@ -72,7 +72,8 @@ struct Sweeper {
 /// A directory without a replica.
 struct IdleDirectory {
     match_id: MatchId,
-    /// Whether nothing in it has changed for the retention time. If not, only a redundant copy is removed.
+    /// Whether nothing in it has changed for the retention time, or its match is removed and the disk is
+    /// nearly full. If not, only a redundant copy is removed.
     is_expired: bool,
     stored_name: Option<String>,
 }
@@ -135,7 +136,8 @@ impl Sweeper {
         if is_over {
             self.api.expiry.observe_end(match_id);
         }
-        let is_expired = age >= self.retention;
+        let is_expired = age >= self.retention
+            || (self.lacks_disk_space() && self.api.expiry.is_removed(match_id));
         let is_idle = is_expired || (!is_over && self.lacks_disk_space());
         Ok(is_idle.then_some(IdleDirectory { match_id, is_expired, stored_name }))
     }

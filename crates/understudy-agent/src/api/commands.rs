@@ -5,9 +5,11 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::State;
 use axum::http::{Method, StatusCode};
+use futures_util::future::join_all;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MigrateRequest, validate_name};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
+use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, Member, ReconfigurationCause};
 
 use super::error::{ApiResult, RequestError};
@@ -15,7 +17,7 @@ use super::extract::{EmptyBody, IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::LONG_PROBE_TIMEOUT;
 use super::host_table::require_same_class;
 use super::records::MatchView;
-use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
+use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState, list_holders};
 use crate::node::CommandError;
 
 /// Move a member of a match off its host.
@@ -150,11 +152,18 @@ pub(super) async fn remove_match(
     State(state): SharedState,
     PathName(name): PathName,
     UrlQuery(query): UrlQuery<MatchQuery>,
+    IsForwarded(is_forwarded): IsForwarded,
     _: EmptyBody,
 ) -> ApiResult<StatusCode> {
+    // The first agent has deleted the record.
+    if is_forwarded && let Some(Ok(id)) = query.id.as_ref().map(|id| u64::from_str_radix(id, 16)) {
+        state.expiry.record_removal(MatchId(id));
+        return Ok(StatusCode::NO_CONTENT);
+    }
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
     while view.get_record().end.is_some() {
         if state.delete_match(&view.stored.record).await? {
+            tokio::spawn(async move { announce_removal(&state, &view).await });
             return Ok(StatusCode::NO_CONTENT);
         }
         view = state.reread_match(&view).await?;
@@ -165,4 +174,17 @@ pub(super) async fn remove_match(
     };
     let message = format!("match {name} {problem}; `understudy match stop {name}` ends it");
     Err(RequestError::new(ErrorCode::Conflict, message))
+}
+
+/// Tells the hosts with the results of the removed match of `view` that they may free them early. One
+/// that misses this keeps them for the retention time.
+async fn announce_removal(state: &ApiState, view: &MatchView) {
+    let record = view.get_record();
+    let requests = list_holders(record).map(|name| async move {
+        let Some(host) = state.find_host(name).await? else { return Ok(()) };
+        let path = format_match_path(&record.descriptor.name, "")?;
+        let request = ApiRequest::new(Method::DELETE, path).set_query(&view.create_query());
+        state.forward_request(&host.record.value, request, LONG_PROBE_TIMEOUT).await.map(drop)
+    });
+    join_all(requests).await;
 }

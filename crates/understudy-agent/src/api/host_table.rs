@@ -193,7 +193,7 @@ impl ApiState {
         Err(RequestError::new(code, format!("host {name} is {state}{reason}")))
     }
 
-    async fn find_host(&self, name: &str) -> ApiResult<Option<HostEntry>> {
+    pub(super) async fn find_host(&self, name: &str) -> ApiResult<Option<HostEntry>> {
         let (record, liveness) =
             tokio::try_join!(self.arbiter.get_record(name), self.arbiter.get_record(name))?;
         let mut entry = record.map(|record| self.create_entry(record, liveness));

@@ -165,6 +165,25 @@ fn a_host_with_a_nearly_full_disk_ends_second_spares_and_frees_their_output() {
 }
 
 #[test]
+fn a_host_with_a_nearly_full_disk_frees_the_results_of_removed_matches_only() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = start_with_small_disk();
+    for name in ["one", "two"] {
+        cluster.start_match(name, "--primary-host host-4 --backup-host host-3");
+        cluster.run_command(&format!("match stop {name}"));
+    }
+    let directory = get_match_directory(&cluster, "host-4");
+    let retained_directory = directory.with_file_name(get_text(&cluster.get_match("two")["id"]));
+    cluster.run_command("match remove one");
+    assert!(directory.exists());
+    fill_disk(&cluster, 10 << 20);
+    wait_until(|| !directory.exists(), TIMEOUT);
+    assert!(retained_directory.exists());
+}
+
+#[test]
 fn a_host_refuses_a_second_spare_whose_output_or_files_would_nearly_fill_its_disk() {
     if !enter_network_namespace() {
         return;
