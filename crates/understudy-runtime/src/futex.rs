@@ -6,7 +6,6 @@
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::{Errno, FileHandle, ThreadId};
-use understudy_protocol::log::MachineVersion;
 
 use crate::executor::Executor;
 
@@ -96,9 +95,7 @@ impl Executor<'_> {
             && let Some(thread) = self.task.futexes.pop_waiter(key, bits)
         {
             self.task.threads.complete_wait(thread, 0);
-            if self.task.machine_version >= MachineVersion::Third {
-                self.task.threads.record_futex_wake(thread);
-            }
+            self.record_futex_wake(thread, address);
             count += 1;
         }
         count

@@ -11,6 +11,7 @@ mod executor;
 mod futex;
 mod guest;
 mod loader;
+mod lock_handoff;
 mod mapping;
 mod memory;
 mod process;

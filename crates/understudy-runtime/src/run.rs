@@ -66,6 +66,7 @@ struct RunTime {
 
 impl Executor<'_> {
     pub fn run_current_thread(&mut self) {
+        self.evaluate_last_wake();
         self.switch_segment();
         if self.task.computation.is_sample_requested() {
             return;
@@ -122,6 +123,7 @@ impl Executor<'_> {
             Stop::Preempted => {
                 thread.preemption_count += 1;
                 self.was_preempted = true;
+                self.record_lock_contention();
                 self.task.threads.record_progress();
                 let clock = &self.task.clock;
                 let deadline =
@@ -246,6 +248,9 @@ impl Executor<'_> {
             self.task.machine_version,
         ) {
             Probe::Spinning(length) => {
+                if thread.last_cycle.as_ref().is_some_and(|cycle| !cycle.lock_usage.takes_locks) {
+                    self.record_lock_contention();
+                }
                 self.task.threads.record_progress();
                 Some(Stop::Spinning(length))
             }

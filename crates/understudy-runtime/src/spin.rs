@@ -30,6 +30,7 @@ pub struct Cycle {
     trace_hash: u64,
     /// The pages that it writes, ascending.
     written_pages: Vec<u64>,
+    pub lock_usage: locks::LockUsage,
 }
 
 fn extend_trace_hash(hash: u64, registers: &Registers) -> u64 {
@@ -159,11 +160,19 @@ pub fn find_spin(
     if !is_unchanged {
         return Probe::Working;
     }
-    let held_counts =
-        match locks::count_held_bytes(context, memory, &states, &written_pages, version) {
-            Ok(held_counts) => held_counts,
-            Err(exit) => return Probe::Exited(exit),
-        };
+    let is_free_at_highest = cycle.as_ref().is_some_and(|it| it.lock_usage.is_free_at_highest);
+    let mut lock_usage = locks::LockUsage { is_free_at_highest, ..Default::default() };
+    let held_counts = match locks::count_held_bytes(
+        context,
+        memory,
+        &states,
+        &written_pages,
+        &mut lock_usage,
+        version,
+    ) {
+        Ok(held_counts) => held_counts,
+        Err(exit) => return Probe::Exited(exit),
+    };
     let Some(index) = find_canonical_index(&states, &held_counts) else {
         return Probe::Working;
     };
@@ -176,7 +185,13 @@ pub fn find_spin(
     let (first, last) = (states.iter())
         .fold((u64::MAX, 0), |(first, last), state| (state.rip.min(first), state.rip.max(last)));
     let trace_hash = states.iter().fold(0, extend_trace_hash);
-    *cycle = Some(Cycle { length, instruction_addresses: first..=last, trace_hash, written_pages });
+    *cycle = Some(Cycle {
+        length,
+        instruction_addresses: first..=last,
+        trace_hash,
+        written_pages,
+        lock_usage,
+    });
     Probe::Spinning(length)
 }
 

@@ -15,6 +15,7 @@ use crate::busy_wait::BusyWait;
 use crate::clock::Deadline;
 use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
+use crate::lock_handoff::{Handoffs, WakeHistory};
 use crate::signals::ThreadSignals;
 use crate::spin::Cycle;
 
@@ -26,11 +27,6 @@ const THREAD_ID_END: ThreadId = 1 << 22;
 
 /// The syscalls after which a thread that does not block lets the others run.
 const SLICE_SYSCALL_COUNT: u32 = 1_024;
-
-/// Of this many consecutive futex wake-ups of a thread, those with the following indexes end the slice of the
-/// waker. A lock that is built on a condition variable needs several in a row. The others let a producer batch its jobs.
-const HANDOFF_PERIOD: u8 = 8;
-const HANDOFF_INDEXES: std::ops::Range<u8> = 1..5;
 
 /// What an unfinished syscall waits for. Until it finishes, `rax` still holds its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +78,7 @@ pub struct Thread {
     pub name: [u8; 16],
     /// It can be read back, and has no effect.
     pub nice_value: i32,
-    /// The futex wake-ups since a syscall that shows progress, modulo 256.
-    pub futex_wake_count: u8,
+    pub wake_history: WakeHistory,
     is_runnable: bool,
     /// The key of the thread in `Scheduler::wake_times`.
     wake_time: Option<GuestTime>,
@@ -110,6 +105,7 @@ pub struct Scheduler {
     slice_syscall_count: u32,
     /// The threads that were found spinning since anything else happened.
     spinning_count: usize,
+    pub handoffs: Handoffs,
 }
 
 impl Scheduler {
@@ -158,7 +154,7 @@ impl Scheduler {
                 robust_list: 0,
                 name,
                 nice_value: 0,
-                futex_wake_count: 0,
+                wake_history: WakeHistory::default(),
                 is_runnable: true,
                 wake_time: None,
             })
@@ -235,14 +231,9 @@ impl Scheduler {
         self.run_queue.rotate_left(1);
     }
 
-    /// Records that the current thread has woken the thread `id` from a futex. One that keeps waiting again may
-    /// find its lock taken whenever it runs, so it then runs before the waker can take that lock back.
-    pub fn record_futex_wake(&mut self, id: ThreadId) {
-        let Some(thread) = self.threads.get_mut(id) else { return };
-        if HANDOFF_INDEXES.contains(&(thread.futex_wake_count % HANDOFF_PERIOD)) {
-            self.slice_syscall_count = SLICE_SYSCALL_COUNT;
-        }
-        thread.futex_wake_count = thread.futex_wake_count.wrapping_add(1);
+    /// Makes the current thread yield once its syscall is complete.
+    pub fn end_slice(&mut self) {
+        self.slice_syscall_count = SLICE_SYSCALL_COUNT;
     }
 
     /// Counts a completed syscall against the slice of the current thread.

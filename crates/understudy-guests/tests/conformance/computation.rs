@@ -195,9 +195,9 @@ fn a_loop_with_a_fixed_read_count_is_not_charged_as_a_busy_wait() {
 
 #[test]
 fn the_clock_follows_threads_that_wake_each_other_without_reading_it() {
-    for iteration_count in [1_000_000, 10_000] {
+    for arguments in ["1000000", "10000", "threads 100000"] {
         let mut runner =
-            run_measured(&Guest::build_command(&format!("job_pipeline.c {iteration_count}")));
+            run_measured(&Guest::build_command(&format!("job_pipeline.c {arguments}")));
         let elapsed = runner.get_elapsed_time();
         let cpu_time = runner.finish_measuring().get_step_times().total;
         assert!(
@@ -225,5 +225,18 @@ define_polled_lock_tests! {
     a_polled_mutex_whose_owner_yields_is_free_for_other_threads: "yield_under_mutex",
     a_polled_mutex_whose_owner_sleeps_is_free_for_other_threads: "sleep_under_mutex",
     a_polled_lock_with_a_condition_variable_is_free_for_other_threads: "condition",
+    a_polled_lock_that_is_free_at_one_is_free_for_other_threads: "inverted",
+    a_polled_counter_of_permits_is_free_for_other_threads: "permits",
     a_polled_semaphore_is_free_for_other_threads: "semaphore",
+}
+
+#[test]
+#[should_panic(expected = "Exited(1)")]
+fn a_polled_semaphore_is_free_for_a_thread_that_sleeps_between_attempts() {
+    run_measured(&Guest::build_command("polled_lock.c trywait 1"));
+}
+
+#[test]
+fn a_thread_that_wakes_a_worker_keeps_running_while_it_holds_a_spinlock() {
+    run_measured(&Guest::build_command("wake_under_spinlock.c"));
 }

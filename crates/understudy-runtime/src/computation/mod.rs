@@ -249,7 +249,11 @@ impl Executor<'_> {
         }
         let history = self.task.threads.find_thread(previous).map(|thread| thread.read_history);
         if self.task.computation.is_predicting && has_run_thread {
-            let key = history.unwrap_or_default().get_switch_key(previous);
+            // Threads that have exited share one key, since their ids do not recur.
+            let shares_key =
+                history.is_none() && self.task.machine_version >= MachineVersion::Third;
+            let key =
+                history.unwrap_or_default().get_switch_key(if shares_key { 0 } else { previous });
             let estimate = self.task.computation.get_estimate(key);
             self.task.clock.add_computation(Some(previous), estimate);
             self.task.computation.deferred_nanoseconds += estimate;

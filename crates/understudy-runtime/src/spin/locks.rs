@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use understudy_protocol::log::MachineVersion;
 
 use super::step_cycle;
@@ -21,6 +22,7 @@ const MAX_INSTRUCTION_BYTES: u64 = 15;
 enum StoreKind {
     Plain,
     Atomic,
+    Exchange,
     CompareExchange,
 }
 
@@ -30,14 +32,16 @@ fn classify_store(memory: &AddressSpace, address: u64) -> StoreKind {
     let mut kind = StoreKind::Plain;
     while let Some(byte) = bytes.next() {
         match byte {
-            // `lock`, then the other prefixes, `xchg` and `cmpxchg`.
+            // `lock`, then the other prefixes, `xchg`, `cmpxchg` and `xadd`.
             0xf0 => kind = StoreKind::Atomic,
             0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64..=0x67 | 0xf2 | 0xf3 => {}
-            0x86 | 0x87 => return StoreKind::Atomic,
-            0x0f if kind == StoreKind::Atomic
-                && matches!(bytes.next(), Some(0xb0 | 0xb1 | 0xc7)) =>
-            {
-                return StoreKind::CompareExchange;
+            0x86 | 0x87 => return StoreKind::Exchange,
+            0x0f if kind == StoreKind::Atomic => {
+                return match bytes.next() {
+                    Some(0xb0 | 0xb1 | 0xc7) => StoreKind::CompareExchange,
+                    Some(0xc0 | 0xc1) => StoreKind::Exchange,
+                    _ => kind,
+                };
             }
             _ => break,
         }
@@ -52,16 +56,27 @@ struct ByteChange {
     value: u8,
 }
 
+/// What a cycle shows about its locks.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LockUsage {
+    pub takes_locks: bool,
+    /// Whether one kind of store both takes and releases a lock, so that its free value is a guess.
+    pub is_ambiguous: bool,
+    /// The guess, which the later cycles of the thread inherit.
+    pub is_free_at_highest: bool,
+}
+
 /// Returns how many bytes of locks the thread holds in each of the `states` of its cycle. `context` is at the
 /// last of them, before and afterwards.
 ///
 /// A byte belongs to a lock if an atomic instruction changes it. It is free at the value that the least
-/// [`StoreKind`] gives it, and among several at the lowest.
+/// [`StoreKind`] gives it, and among several at the one that `usage` guesses.
 pub(super) fn count_held_bytes(
     context: &mut Context,
     memory: &mut AddressSpace,
     states: &[Registers],
     written_pages: &[u64],
+    usage: &mut LockUsage,
     version: MachineVersion,
 ) -> Result<Vec<u32>, Exit> {
     let mut held_counts = vec![0; states.len()];
@@ -75,7 +90,13 @@ pub(super) fn count_held_bytes(
         if changes.iter().all(|change| change.kind == StoreKind::Plain) {
             continue;
         }
-        let release = changes.iter().min_by_key(|change| (change.kind, change.value));
+        let release = changes.iter().min_by_key(|change| {
+            (change.kind, if usage.is_free_at_highest { !change.value } else { change.value })
+        });
+        usage.takes_locks = true;
+        usage.is_ambiguous |= release.is_some_and(|release| {
+            changes.iter().any(|it| it.kind == release.kind && it.value != release.value)
+        });
         for (change, next_change) in changes.iter().zip(changes.iter().cycle().skip(1)) {
             let mut index = change.step_index;
             while release.is_some_and(|it| it.value != change.value)

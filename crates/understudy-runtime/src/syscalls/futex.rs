@@ -52,6 +52,7 @@ impl Executor<'_> {
         let uses_wall_clock = operation & libc::FUTEX_CLOCK_REALTIME != 0;
         let clock = if uses_wall_clock { ClockKind::Wall } else { ClockKind::Monotonic };
         check_alignment(address)?;
+        self.task.threads.get_current_mut().wake_history.expected_value = value as u32;
         let is_shared = operation & libc::FUTEX_PRIVATE_FLAG == 0;
         let key = self.get_futex_key(address, is_shared);
         match operation & libc::FUTEX_CMD_MASK {

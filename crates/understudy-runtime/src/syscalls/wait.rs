@@ -32,7 +32,7 @@ impl Executor<'_> {
         };
         if !is_clock_read(number) && !reads_cpu_time {
             if !matches!(number.into(), libc::SYS_futex | libc::SYS_sched_yield) {
-                thread.futex_wake_count = 0;
+                thread.wake_history.wake_count = 0;
             }
             let arguments = thread.context.registers.get_syscall_arguments();
             let needs_sample = self.task.computation.charges_timeouts()
