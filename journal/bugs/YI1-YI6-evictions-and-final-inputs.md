@@ -28,12 +28,12 @@ If the program never read an upload of over 256 KiB, reconnections at the sessio
 Beyond the primary's total, another connection then got only 4 KiB or one input, so a program that waited for a longer request hung. The primary could not tell it from the others.
 
 **Fix.** From `MachineVersion::Third`, the output `InputAwaited` names a connection that the program has examined and left unread, and the bytes that it lacks. Once the primary holds
-those bytes, the connection gets one of 64 further reservations. A connection that is never polled takes none, nor does one whose client stalls below `SO_RCVLOWAT`.
+those bytes or the end of the stream, which a first version omitted (ZT5), the connection gets one of 64 further reservations. A connection that is never polled takes none, nor does one whose client stalls below `SO_RCVLOWAT`.
 
 **Rejected.** Reporting any input as readable near the total, as Linux does under memory pressure, made WI1 return: with 3,000 requests of 120 KB,
 the server read a part of each, and the rest never reached its `SO_RCVLOWAT`. The total stays, since without it such a load aborts the match (WI2) or prevents its repair (YC1).
 
-**Tests.** `a_request_arrives_whole_beside_connections_that_are_never_read`, `reports_the_bytes_that_the_program_awaits_on_a_connection`.
+**Tests.** `a_request_arrives_whole_beside_connections_that_are_never_read`, `the_end_of_a_stream_completes_an_awaited_request`, `reports_the_bytes_that_the_program_awaits_on_a_connection`.
 
 **Cost.** One output, which is verified at once, for each step in which such a connection gets a part of its request. One number for each session in a snapshot.
 

@@ -306,10 +306,11 @@ impl Link {
             && (self.committed.has_program_accepted || self.committed.consumed_offset > 0)
     }
 
-    /// Returns whether the program waits for inputs that are not logged, and all of them have arrived.
+    /// Returns whether the program waits for inputs that are not logged, and they or the end of the stream have arrived.
     pub(super) fn has_awaited_inputs(&self) -> bool {
-        (self.inputs.get_read_offset() + 1..=self.inputs.get_received_offset())
-            .contains(&self.committed.awaited_offset)
+        let offset = self.committed.awaited_offset;
+        offset > self.inputs.get_read_offset()
+            && (offset <= self.inputs.get_received_offset() || self.inputs.may_have_end())
     }
 
     /// Returns the memory of the logged inputs whose consumption is not committed.

@@ -259,3 +259,20 @@ fn the_inputs_of_a_leaving_player_leave_room_in_a_record_for_others() {
     sessions.write_pending_events(&mut RecordWriter::new(&mut Vec::new(), Default::default()));
     assert_eq!(sessions.links.get(PlayerIndex(1)).unwrap().logged_input_count, 1);
 }
+
+#[test]
+fn the_end_of_a_stream_completes_an_awaited_request() {
+    let mut world = create_world_with_unread_uploads();
+    world.connect_players(TCP_PORT, 1);
+    let (player, initial_count) =
+        (PlayerIndex(UPLOAD_COUNT as u32), world.backup.game.count_unread_inputs());
+    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
+        (game.players_to_accept, game.awaited_inputs) = (vec![player], vec![(player, 120_000)]);
+    }
+    for input in [Some(vec![1; 16_000]), Some(vec![1; 16_000]), None] {
+        world.players[UPLOAD_COUNT].send_input(input).unwrap();
+    }
+    world.run_until(Duration::from_secs(5), |it| {
+        it.backup.game.count_unread_inputs() == initial_count + 3
+    });
+}

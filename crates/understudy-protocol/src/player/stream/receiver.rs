@@ -125,6 +125,13 @@ impl StreamReceiver {
         self.buffer.decode_frame(self.read_offset..self.received_offset)
     }
 
+    /// Returns whether the last unread bytes are those of [`Frame::End`]. A payload can end with them too.
+    pub fn may_have_end(&self) -> bool {
+        let start = self.received_offset.saturating_sub(Frame::End.get_encoded_length());
+        start >= self.read_offset
+            && self.buffer.decode_frame(start..self.received_offset) == Ok(Some(Frame::End))
+    }
+
     /// Removes and returns the next frame, if all of it has arrived.
     pub fn take_frame(&mut self) -> Result<Option<Frame<'_>>, InvalidFrame> {
         let frame = self.buffer.decode_frame(self.read_offset..self.received_offset)?;
