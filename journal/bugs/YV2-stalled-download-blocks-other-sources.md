@@ -6,8 +6,26 @@
 
 **Fix.** If the stalled acquisition has another source, the copy removes the acquisitions of that source from the table, and starts its own.
 
-**Still open.** With that fault on all three followers, the freeze fell from 15.6 s to 5.0 s, which is still over 3 s. Its cause is not known. A tree waits up to 10 s for a part that the stalled download of a different tree holds.
+**Still open.** A tree waits up to 10 s for a part that the stalled download of a different tree holds.
 
 **Cost.** Content can be downloaded twice. With a hung disk, such a copy is refused after 500 ms, not 250 ms.
 
-**Test.** `a_stalled_download_does_not_fail_that_from_another_host`. `cases/history/followers_drop_long_packets.py` shows the open part.
+**Test.** `a_stalled_download_does_not_fail_that_from_another_host`.
+
+## The same fault on all three followers
+
+That fix left a freeze of 5.0 s. With those below it was 2.3 to 2.4 s in six runs of the tester's script.
+
+| Cause | Fix |
+|---|---|
+| A spare gets only committed records, so each became the backup before its fault showed. Each then got 1.2 s more to take over, and could not reach the arbiter | The third backup that lacks the same records does not get that time |
+| A replaced backup returned as the first spare, and was named again | It ranks last while those records are uncommitted. From the second such backup on, their hosts are excluded for 5 s |
+| A replaced backup that could not read the record kept copying to healthy hosts, where its stalled downloads delayed the repair | After a refusal for its epoch, a member copies only once the arbiter has confirmed that epoch |
+
+The first fix and the exclusion alone gave 3.4 to 4.6 s.
+
+**Still possible.** The last repair is a whole copy, so a large match exceeds 3 s as in K3.
+
+**Cost.** If the link of the primary is at fault and the second backup cannot take over, two healthy hosts are excluded, and the takeover can need a copy.
+
+**Tests.** `repair_passes_over_followers_that_all_drop_long_messages` and `replaced_backup_without_the_arbiter_makes_no_copy_after_a_refusal_for_its_epoch`.

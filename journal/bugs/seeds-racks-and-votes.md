@@ -24,9 +24,7 @@ In these seeds the check `SeparateRacks` was wrong, since the claimant could not
 | 831244 | Had been named by a claim of the other member | None |
 | 399107 | Was not ready yet, so the backup did not know of it | None |
 
-**Open.** In seed 746043, a spare drifts twice, and its host is excluded just before a repair. The members then share a rack until a migration separates them.
-`repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice` is expected to fail.
-
+**Open.** 
 Seeds 235988, 466152, 785075 and 849342 have [their own entry](TC1-failed-winner-of-a-vote.md).
 
 **Cost.** `ReplaceMe` has a new field. The repairs of seeds 174501 and 186202 wait for a copy to another rack.

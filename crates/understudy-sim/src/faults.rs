@@ -229,6 +229,9 @@ impl World {
                 *drops_until = ends_at.max(*drops_until);
             }
             (Fault::DropLongMessages, _) => self.hosts[host].drops_long_messages_until = ends_at,
+            (Fault::DropLongInboundMessages, _) => {
+                self.hosts[host].drops_long_inbound_messages_until = ends_at
+            }
             (Fault::LimitMessageRate(rate), _) => {
                 self.hosts[host].message_limit = Some((rate, now))
             }

@@ -55,6 +55,7 @@ pub(crate) struct Host {
     pub transfers_stalled_until: Time,
     pub drops_messages_until: Time,
     pub drops_long_messages_until: Time,
+    pub drops_long_inbound_messages_until: Time,
     /// The bytes per second of `Fault::LimitMessageRate`, and the time at which its queue is empty.
     pub message_limit: Option<(u64, Time)>,
     /// The percentage of its memory that matches outside the scenario reserve.

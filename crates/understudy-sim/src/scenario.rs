@@ -333,6 +333,8 @@ pub enum Fault {
     DropMessages,
     /// Long messages of the replicas on the host are lost, while short ones, heartbeats and links pass.
     DropLongMessages,
+    /// The same for long messages to the replicas on the host.
+    DropLongInboundMessages,
     /// Messages to the replicas on the host share this many bytes per second for the rest of the run.
     LimitMessageRate(u64),
     /// The spare on the host is damaged.

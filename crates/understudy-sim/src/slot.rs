@@ -178,7 +178,9 @@ impl World {
 
     pub fn send_datagram(&mut self, source: usize, host: usize, mut bytes: Vec<u8>) {
         let is_long = bytes.len() > MAX_SHORT_MESSAGE_BYTES;
-        if is_long && self.now < self.hosts[source].drops_long_messages_until {
+        let drops_until = (self.hosts[source].drops_long_messages_until)
+            .max(self.hosts[host].drops_long_inbound_messages_until);
+        if is_long && self.now < drops_until {
             return;
         }
         if let Some((rate, drained_at)) = &mut self.hosts[host].message_limit {

@@ -12,6 +12,9 @@ use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::peer::FollowerRole;
 use understudy_protocol::time::HostTime;
 
+use super::Replica;
+use super::role::RoleState;
+
 /// An epoch has two members. The pin of a further leader is refused.
 const MAX_PIN_COUNT: usize = 2;
 
@@ -78,6 +81,13 @@ impl Candidacy {
     /// Returns since when a claim may name the spare. Meanwhile it never discards itself.
     pub fn get_start_time(&self) -> Option<HostTime> {
         self.pins.first().map(|pin| pin.since)
+    }
+}
+
+impl Replica {
+    /// Returns whether this spare has taken the uncommitted records of one member, and so serves no other.
+    pub fn is_exclusive_candidate(&self) -> bool {
+        matches!(&self.role, RoleState::Spare(state) if state.candidacy.is_exclusive)
     }
 }
 

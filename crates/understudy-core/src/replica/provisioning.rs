@@ -3,6 +3,7 @@
 
 mod second_spare;
 mod third_rack;
+mod undelivered_log;
 
 use std::task::Poll;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
+use self::undelivered_log::UndeliveredLog;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
@@ -51,6 +53,8 @@ pub(super) struct Provisioning {
     /// The latest replica that a transfer was to replace, with its host. A stalled candidate outlives
     /// that transfer, and the next one must not wait for it again.
     pub replaced_replica: Option<(AgentId, ReplicaId)>,
+    /// Whether a target has refused a transfer of this epoch, because it knows a later one.
+    pub has_stale_epoch_refusal: bool,
     /// An estimate of the size of the match.
     pub largest_pass_bytes: u64,
     /// Whether the latest placement found no host for a spare.
@@ -74,6 +78,8 @@ pub(super) struct Provisioning {
     pub next_rack_search_at: Option<HostTime>,
     /// The hosts that have refused a second spare since the search began. On overflow the oldest is forgotten.
     pub refusing_agents: Vec<AgentId>,
+    /// The records that the latest backups have not received. It outlasts the epoch.
+    pub undelivered_log: Option<Box<UndeliveredLog>>,
     /// The choice of the spare that receives the snapshot of a repair.
     pub snapshot_preference: RackPreference,
     /// The choice of the spare that the claim names.
@@ -304,7 +310,11 @@ impl Replica {
             let rank = self.should_keep_second_spare().then(|| {
                 (!self.is_in_third_rack(&spare.host), spare.was_placed_as_second, spare.is_second)
             });
-            (rank, Some(spare.host.agent) != published_agent)
+            (
+                self.has_host_missed_log(spare.host.agent),
+                rank,
+                Some(spare.host.agent) != published_agent,
+            )
         });
         self.provisioning.drain_start_step.take_if(|_| first.is_some());
         match first.map(|spare| spare.host.agent) {
@@ -468,6 +478,10 @@ impl Replica {
         if has_replica || !context.is_due(self.provisioning.next_attempt_at) {
             return;
         }
+        // This member has probably been replaced, and its copies would delay those of the current members.
+        if self.provisioning.has_stale_epoch_refusal && !self.is_arbiter_ready(context) {
+            return;
+        }
         let is_start = cause == ReconfigurationCause::Start;
         let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
         let Poll::Ready(pages_host) = self.choose_pages_host(context, cause) else { return };
@@ -628,11 +642,10 @@ impl Replica {
         };
         let mut request = self.create_placement_request(context.now, purpose, &[own_host]);
         let target = context.environment.choose_host(&request);
-        if pages_host.is_some() {
-            return target.filter(|host| host.rack != own_host.rack).or(pages_host);
-        }
         // The host of the other member is the last resort.
-        match self.get_peer().filter(|_| target.as_ref().is_none_or(|it| it.rack == own_host.rack))
+        let target = match self
+            .get_peer()
+            .filter(|_| target.as_ref().is_none_or(|it| it.rack == own_host.rack))
         {
             Some(peer) if !self.spares.is_excluded(context.now, peer.host.agent) => {
                 request.exclude_agents.retain(|agent| *agent != peer.host.agent);
@@ -640,7 +653,8 @@ impl Replica {
                     .or_else(|| self.choose_peer_host(context))
             }
             _ => target,
-        }
+        };
+        target.filter(|host| pages_host.is_none() || host.rack != own_host.rack).or(pages_host)
     }
 
     /// Returns the host of the other member, if it has the memory for the successor of that member.
@@ -662,7 +676,20 @@ impl Replica {
         let RoleState::Primary(state) = &mut self.role else { return };
         let published = &self.provisioning.published_spare;
         let transfer_host = self.provisioning.transfer.as_ref().map(|it| &it.target.host);
-        let best = (self.spares.find_best_spare()).filter(|spare| {
+        // The backup learns of only one host with pages, and a takeover copies to it.
+        let backup_rack = &state.backup.member.host.rack;
+        let best = self.spares.find_best_spare().map(|best| {
+            let should_substitute = !best.is_replaying()
+                && !best.is_ready
+                && best.host.rack == *backup_rack
+                && self.stage.is_stable()
+                && self.migration_plan.is_none();
+            let is_separate = |it: &Spare| {
+                should_substitute && it.has_most_pages() && it.host.rack != *backup_rack
+            };
+            self.spares.find_pages(is_separate).unwrap_or(best)
+        });
+        let best = best.filter(|spare| {
             (spare.is_ready && !spare.has_stalled)
                 || spare.is_responsive()
                 || transfer_host.is_none()

@@ -47,6 +47,8 @@ impl RackPreference {
     ) -> Poll<Option<&'a Spare>> {
         let environment = &*context.environment;
         let is_separate = |spare: &Spare| is_separate_host(environment, survivor, &spare.host);
+        // A primary that suspects the winner of a vote too has probably lost packets itself.
+        let is_survivor_suspected = environment.get_health(survivor.agent) == PeerHealth::Suspected;
         let mut has_pending_spare = false;
         let best = spares
             .filter_map(|(spare, readiness)| {
@@ -54,7 +56,8 @@ impl RackPreference {
                 has_pending_spare |= readiness == Readiness::Pending
                     && spare.is_responsive()
                     && is_separate(spare)
-                    && environment.get_health(spare.host.agent) == PeerHealth::Alive;
+                    && (is_survivor_suspected
+                        || environment.get_health(spare.host.agent) == PeerHealth::Alive);
                 (readiness == Readiness::Ready).then_some(spare)
             })
             .min_by_key(|spare| (!is_separate(spare), !spare.is_ready, spare.was_placed_as_second));

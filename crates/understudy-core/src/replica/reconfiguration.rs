@@ -554,6 +554,7 @@ impl Replica {
             },
             largest_pass_bytes: self.provisioning.largest_pass_bytes,
             is_second_spare_enabled: self.provisioning.is_second_spare_enabled,
+            undelivered_log: self.extend_undelivered_log(timeline.undelivered_step),
             ..Provisioning::default()
         };
         if self
@@ -576,6 +577,7 @@ impl Replica {
         self.observing_since = now;
         self.send_to_peer(context.environment, PeerBody::Dismissed);
         self.inherit_spares(now, &spares, &host);
+        self.exclude_hosts_without_log(now);
         let former_members = self.list_next_former_members(now, timeline.cause, &host);
         // A candidate of both members has dropped the records that it got during the claim.
         progress.request_retransmission(now);
@@ -600,7 +602,9 @@ impl Replica {
             overdue_step: timeline.overdue_step,
             previous_agreed_step: self.get_agreed_step(),
             overrun_detector: OverrunDetector::default(),
-            undelivered_step: timeline.undelivered_step,
+            undelivered_step: timeline
+                .undelivered_step
+                .filter(|_| !self.should_skip_takeover_wait()),
             computing_at: now,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),

@@ -285,6 +285,7 @@ impl Replica {
             Refusal::StaleEpoch(epoch) => {
                 self.keep_partial_copy(transfer).record_failure();
                 self.arbiter.record_later_epoch(epoch);
+                self.provisioning.has_stale_epoch_refusal = true;
             }
         }
         self.delay_next_attempt(now, transfer);

@@ -68,9 +68,19 @@ impl World {
 
     /// Returns whether a command of the operator has chosen the host of the backup in `record`.
     pub(super) fn is_backup_host_named(&self, record: &MatchRecord) -> bool {
+        record.cause == ReconfigurationCause::Migration && self.is_backup_on_destination(record)
+    }
+
+    fn is_backup_on_destination(&self, record: &MatchRecord) -> bool {
         let destination = Some(get_address_index(record.backup.host.peer_address));
-        record.cause == ReconfigurationCause::Migration
-            && self.scenario.faults.iter().any(|it| it.fault == Fault::Migrate { destination })
+        self.scenario.faults.iter().any(|it| it.fault == Fault::Migrate { destination })
+    }
+
+    /// Returns whether the spare in `slot` has retired for a later copy on a host that the operator has named.
+    fn was_spare_displaced(&self, slot: usize, record: &MatchRecord) -> bool {
+        self.slots[slot].replica.is_none()
+            && self.slots_by_replica[&record.backup.replica] > slot
+            && self.is_backup_on_destination(record)
     }
 
     /// Checks the racks in the `record` that the replica in `slot` is about to claim.
@@ -80,8 +90,12 @@ impl World {
         let (epoch, spares) = &history.settled_spares;
         // One spare may finish such a tick much earlier than the other.
         let is_in_slow_tick = self.now <= history.slow_until;
+        // The spares of such a match retire, and the claim cannot win.
+        let has_match_ended =
+            self.arbiter.get_record(claimant.match_index).is_some_and(|it| it.end.is_some());
         if record.backup.host.rack != *rack
             || record.end.is_some()
+            || has_match_ended
             || record.epoch != epoch.get_next()
             || self.is_backup_host_named(record)
             || is_in_slow_tick
@@ -97,6 +111,7 @@ impl World {
                 !self.is_spare_usable(spare, slot)
                     || self.has_spare_drifted(spare, slot, record)
                     || self.has_missed_vote(spare, record)
+                    || self.was_spare_displaced(spare, record)
                     || self.get_agent(self.slots[spare].host).identity.rack == *rack,
                 SeparateRacks,
                 "epoch {} has both members in {rack}, but the spare in slot {spare} is in another rack",
@@ -114,12 +129,16 @@ impl World {
             |host| self.disturbances.host_fault_ends.get(&host).is_some_and(|end| is_recent(*end));
         let [spare_noise, claimant_noise] = [spare, claimant]
             .map(|slot| (slot.process.program.noise_hash, slot.process.program.damage_hash));
+        // A claim that has lost, or whose candidate both members have pinned, leaves the spare usable.
+        let serves_other_member =
+            spare.history.claimant_slot.is_some_and(|slot| slot != claimant_slot)
+                && spare.replica.as_ref().is_some_and(|replica| replica.is_exclusive_candidate());
         // A vote dismisses spares, and may do so only if they differ.
         (spare.replica.as_ref()).map_or(spare_noise == claimant_noise, |replica| {
             replica.get_role() == Role::Spare && !replica.has_process_failed()
         }) && !spare.history.is_destroyed
             && self.hosts[spare.host].agent.is_some()
-            && spare.history.claimant_slot.is_none_or(|slot| slot == claimant_slot)
+            && !serves_other_member
             && !is_disturbed(spare.host)
             && !is_disturbed(claimant.host)
             && self.list_impairments([spare.host, claimant.host]).next().is_none()

@@ -2,7 +2,9 @@
 
 use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
-use understudy_sim::scenario::{Fault, MEBIBYTE, MatchPlan, Scenario, SpareMode};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, MEBIBYTE, MatchPlan, Remote, Scenario, SpareMode,
+};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::plan_fault;
@@ -121,6 +123,43 @@ fn host_gets_a_second_spare_as_soon_as_it_is_uncordoned() {
     faults.extend([Spare, Primary].map(|target| plan_fault(failure_time, target, Fault::Crash, 0)));
     let outcomes = run_variants(4, &faults, configure_second_spare);
     assert_each(&outcomes, |it| it.page_bytes.foreground == 0);
+}
+
+/// Each spare confirms the committed steps, and shows its fault only once it is the backup.
+#[test]
+fn repair_passes_over_followers_that_all_drop_long_messages() {
+    // The cordons keep the backup and both spares on hosts 1 to 3.
+    let mut faults = Vec::from([4, 5].map(|host| plan_fault(0, Host(host), Fault::Cordon, 2_000)));
+    let arbiter_partition = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+    for fault in [Fault::DropLongInboundMessages, Fault::StallTransfers, arbiter_partition] {
+        faults.extend((1..4).map(|host| plan_fault(4_000, Host(host), fault, 10_000)));
+    }
+    let outcomes = run_variants(6, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.spare_mode, plan.padding_bytes) = (SpareMode::Auto, 1_000);
+    });
+    assert_freeze(&outcomes, 3_000);
+}
+
+#[test]
+fn replaced_backup_without_the_arbiter_makes_no_copy_after_a_refusal_for_its_epoch() {
+    let arbiter_partition = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+    let faults = [
+        plan_fault(2_000, Backup, arbiter_partition, 5_000),
+        plan_fault(
+            2_000,
+            Backup,
+            Fault::Network(Remote::Host(Primary), Direction::Both, Impairment::PARTITION),
+            5_000,
+        ),
+    ];
+    let outcomes = run_variants(6, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.spare_mode, plan.memory_bytes) = (SpareMode::Auto, 4 * MEBIBYTE);
+    });
+    assert_reconfigurations(&outcomes, 1);
+    // Only the primary makes a copy, for its next second spare.
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault < 6 * MEBIBYTE);
 }
 
 /// Crashes the primary just after a tick of about 2 s, which the spares still run.

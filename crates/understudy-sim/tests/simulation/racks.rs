@@ -248,6 +248,37 @@ fn offer_of_pages_in_another_rack_does_not_hide_the_second_spare() {
     run_generated_scenario(336_267);
 }
 
+/// The primary has just lost packets, and suspects all hosts when the vote begins.
+#[test]
+fn vote_waits_for_a_spare_in_another_rack_that_is_suspected_like_the_backup() {
+    run_generated_scenario(481_024);
+}
+
+/// Both spares have just drifted when the primary crashes.
+#[test]
+fn backup_learns_of_the_pages_outside_its_rack() {
+    run_generated_scenario(528_477);
+}
+
+/// The only other rack with an eligible host is that of the drifted backup.
+#[test]
+fn repair_prefers_the_host_of_the_backup_to_a_copy_that_has_just_begun_in_its_own_rack() {
+    run_generated_scenario(746_043);
+}
+
+/// The operator has replaced the spare in the other rack, or the match has already ended.
+#[test]
+fn claim_passes_over_a_spare_that_has_retired_for_a_command() {
+    [322_227, 631_331, 645_215].into_iter().for_each(run_generated_scenario);
+}
+
+/// An open bug: the spare in the other rack fetches a file for longer than the vote waits for it.
+#[test]
+#[should_panic(expected = "SeparateRacks")]
+fn vote_waits_for_a_spare_in_another_rack_that_fetches_a_file() {
+    run_generated_scenario(628_981);
+}
+
 /// An open bug: the host of a spare that has drifted twice is excluded, also for the repair that follows.
 #[test]
 #[should_panic(expected = "the members share a rack")]
