@@ -18,6 +18,10 @@ This also covers a loop of cheap syscalls, whose steps are short, in a match wit
 **The mirror image.** The repair after a vote uses the pages of the spare, so no replaying spare was left. If the next step of the intact primary was long too, the outvoted backup took over. Its step times no longer count.
 A damaged primary that skipped or crashed in a step in which the other replicas were preempted overwrote them, since a preemption ended every vote. The backup now takes over; see `primary_that_skips_an_interrupted_computation_is_outvoted` and `preempted_backup_takes_over_from_a_primary_that_has_crashed_in_that_step`.
 
+**ZV2**, found by an independent test of this fix, run by a model: a spare that was copied after the damage looped too, and contradicted the backup.
+A copy now ends the wait for the computation only if the members have been compared since. `unverified_copy_of_a_looping_primary_does_not_outvote_the_backup` shows it.
+If that loop makes no syscall and is preempted, the copy still decides, since nothing shows whether the computation ends.
+
 **Test.** `interrupted_loop_of_the_primary_does_not_overwrite_the_backup`, `backup_that_skips_an_interrupted_computation_is_outvoted`, `backup_that_skips_an_interrupted_computation_loses_once_that_ends`.
 
 **Open.** The match is frozen until the dead spare is forgotten, as in [TC1](TC1-timeouts-of-the-drift-vote.md). `primary_that_spins_is_replaced_within_1_s_after_the_crash_of_its_spare` is expected to fail.

@@ -78,6 +78,8 @@ pub(super) struct DriftVote {
     is_awaiting_former_member: bool,
     /// Whether a spare has had another result than the backup.
     is_backup_contradicted: bool,
+    /// Whether such a spare cannot have copied damage of this primary.
+    is_contradiction_independent: bool,
     /// Whether the wait for the spares has ended, and none has confirmed the backup.
     is_unconfirmed: bool,
     /// Whether the backup has won, and has not taken over within `DRIFT_TAKEOVER_TIMEOUT`.
@@ -236,6 +238,8 @@ impl Replica {
             }
         }
         vote.is_backup_contradicted |= has_third_result || primary_step < Step(u64::MAX);
+        vote.is_contradiction_independent |=
+            has_third_result || primary_step <= self.get_last_intact_step();
         // Three different results show a program that is not deterministic, which a silent spare cannot decide.
         if responsive_step < primary_step || (silent_step < primary_step && !has_third_result) {
             Tally::Incomplete
@@ -348,6 +352,7 @@ impl Replica {
                     is_repeated,
                     is_awaiting_former_member: false,
                     is_backup_contradicted: false,
+                    is_contradiction_independent: false,
                     is_unconfirmed: false,
                     is_takeover_overdue: false,
                     has_offered_hand_over: false,

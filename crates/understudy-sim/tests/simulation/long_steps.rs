@@ -218,3 +218,25 @@ fn preempted_backup_takes_over_from_a_primary_that_has_crashed_in_that_step() {
     let outcomes = run_variants(2, &faults, |it| it.matches[0].wakes_on_input = false);
     assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
 }
+
+#[test]
+fn unverified_copy_of_a_looping_primary_does_not_outvote_the_backup() {
+    let computation = Fault::ProlongTick {
+        step_count: 40,
+        step_duration: 1_000 * MILLISECOND,
+        is_preempted: false,
+    };
+    let faults = [
+        plan_fault(DAMAGE_TIME, Primary, Fault::DamageMemory, 0),
+        plan_fault(DAMAGE_TIME, Spare, Fault::KillProcess, 0),
+        plan_fault(DAMAGE_TIME + 3_000, Primary, computation, 0),
+        plan_fault(DAMAGE_TIME + 3_000, Spare, computation, 0),
+        // The run then continues until the vote has ended.
+        plan_fault(DAMAGE_TIME + 23_000, Primary, Fault::StallTransfers, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.spare_mode, plan.memory_bytes) = (SpareMode::Replay, 64 << 20);
+    });
+    assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
+}

@@ -101,7 +101,10 @@ impl Replica {
         let timeout = if vote.is_repeated { COMPUTATION_TIMEOUT } else { FIRST_DRIFT_VOTE_TIMEOUT };
         let takeover = Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT);
         match self.find_overrun_start() {
-            _ if vote.is_backup_contradicted => Verdict::BackupDrifted,
+            _ if vote.is_contradiction_independent => Verdict::BackupDrifted,
+            _ if self.is_preemption_disputed() && vote.is_backup_contradicted => {
+                Verdict::BackupDrifted
+            }
             // Other threads run after a preemption, so later steps do not show whether the computation ends.
             _ if self.is_preemption_disputed() => takeover,
             Some(started_at) if context.is_due(started_at + timeout) => takeover,

@@ -13,6 +13,7 @@ use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::Environment;
 use crate::replica::execution::Execution;
 use crate::replica::migration::MigrationPlan;
+use crate::replica::role::RoleState;
 use crate::replica::spare::{Holding, Spare};
 
 /// The consecutive passes over the memory in which a primary compares itself with its backup.
@@ -86,6 +87,14 @@ impl Replica {
     /// Returns the latest step from which on the members have compared all their memory.
     pub(in crate::replica) fn get_agreed_step(&self) -> Step {
         self.role.get_backup_progress().map_or(Step(0), |it| it.member_comparison.verified_step)
+    }
+
+    /// Returns the latest step at which this primary is known to have had no damage that its backup lacks.
+    pub(super) fn get_last_intact_step(&self) -> Step {
+        let RoleState::Primary(state) = &self.role else { return Step(0) };
+        self.get_agreed_step()
+            .max(state.previous_agreed_step)
+            .max(state.backup_snapshot_step.unwrap_or_default())
     }
 
     /// Returns whether the members may differ at `step` without a digest having shown it. A program that
