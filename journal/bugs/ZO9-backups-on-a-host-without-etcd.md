@@ -15,3 +15,4 @@ off it, and replaces its first spare there. Separate racks still come first, sin
 **Cost.** Up to two copies for each match with a backup or a spare on the host, and one more scan of the liveness records by each agent that hears it.
 
 **Limit.** A primary on such a host is not moved. It cannot tell its fault from an outage of the arbiter, and its backup has no message that requests a hand-over.
+`isolated_primary_is_replaced_before_its_backup_fails` shows that, and is expected to fail.

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Target};
+use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{START, plan_fault};
 use crate::variants::{
@@ -59,4 +60,14 @@ fn isolated_backup_stays_if_there_is_no_other_host() {
     let outcomes = run_faults(2, &[plan_arbiter_partition(Backup)]);
     assert_freeze(&outcomes, 100);
     assert_reconfigurations(&outcomes, 0);
+}
+
+#[test]
+#[should_panic(expected = "the match is frozen until the primary reaches the arbiter")]
+fn isolated_primary_is_replaced_before_its_backup_fails() {
+    let faults = [plan_arbiter_partition(Primary), plan_fault(35_000, Backup, Fault::Crash, 0)];
+    assert!(
+        run_faults(5, &faults).iter().all(|outcome| outcome.longest_gap < 3_000 * MILLISECOND),
+        "the match is frozen until the primary reaches the arbiter"
+    );
 }
