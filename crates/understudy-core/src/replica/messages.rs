@@ -127,7 +127,8 @@ impl Replica {
         message: PeerMessage<'_>,
     ) -> Option<PeerMessage<'static>> {
         let peer = self.role.get_peer_mut()?;
-        if expects_answer(&message.body) {
+        // A claimant that has not learned of its win sends in the previous epoch, and serves nobody.
+        if expects_answer(&message.body) && message.epoch >= self.epoch {
             peer.heard_at = now;
         }
         match message.body {

@@ -4,7 +4,7 @@ use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
 use understudy_sim::scenario::{Direction, Fault, Impairment, Remote, Stage};
 
 use crate::plans::{PAIR_PARTITION, START, aim_fault, plan_fault};
-use crate::variants::{assert_freeze, assert_reconfigurations, run_faults};
+use crate::variants::{assert_freeze, assert_reconfigurations, run_faults, run_variants};
 
 const OUTAGE_START: u64 = START + 1_000;
 
@@ -70,5 +70,6 @@ fn named_backup_takes_over_from_a_claimant_that_loses_the_arbiter_before_the_rep
         let outcomes = run_faults(5, &faults);
         assert_freeze(&outcomes, 3_000);
         assert_reconfigurations(&outcomes, 2);
+        assert_reconfigurations(&run_variants(5, &faults, |it| it.matches[0].player_count = 0), 2);
     }
 }
