@@ -5,11 +5,14 @@
 | Id | Symptom and cause | Fix | Test |
 |---|---|---|---|
 | ZT1 | A polled lock that is free at its higher value aborted the match, since a tie took the lowest value as free | `xadd` counts as an acquisition beside `lock add`. A tie is reversed when another thread spins, keeps yielding or is preempted | `a_polled_lock_that_is_free_at_one_*`, `a_polled_counter_of_permits_*` |
-| ZT2 | A waker yielded under a spinlock, so its workers spun for up to 2 s, again and again | It yields only if it has taken the futex back, or after 32 wake-ups without any update. The latter stops once it has led to a spin | `a_thread_that_wakes_a_worker_keeps_running_while_it_holds_a_spinlock` |
+| ZT2 | A waker yielded under a spinlock, so its workers spun for up to 2 s, again and again | It yields only if it has taken the futex back | `a_thread_that_wakes_a_worker_keeps_running_while_it_holds_a_spinlock` |
 | ZT3 | Short jobs on new threads slowed the clocks, since each had a key without an estimate | Exited threads share one key | `the_clock_follows_threads_that_wake_each_other_without_reading_it` |
 | ZT4 | The yield of ZT2 stopped a Java `ForkJoinPool` worker within a lock-free poll, and the tick spun for up to 3 s | That of ZT2 | That of ZT2 |
 
-**Cost.** A program that wakes workers under a spinlock while it sends nothing has one such spin, which can end in a preemption.
+**Cost.** A wrong guess costs two more detections of a spin.
+
+**Open, of ZC4.** A lock that is built on a condition variable is still starved if its owner blocks only under it, since the futex does not show that the lock was taken back. Yields without that evidence
+fixed it, and caused ZT2 and ZT4. `a_polled_lock_with_a_condition_variable_is_free_for_other_threads` is marked `should_panic`.
 
 **Open.** A thread that sleeps between calls of `sem_trywait` never gets a semaphore that another polls, since nothing shows that it waits. Reversing the guess periodically
 would break the locks for which it is right. `a_polled_semaphore_is_free_for_a_thread_that_sleeps_between_attempts` is marked `should_panic`.

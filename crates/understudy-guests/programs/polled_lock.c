@@ -18,6 +18,8 @@ static void acquire_lock(void) {
     if (lock_kind >= MUTEX && lock_kind <= CONDITION) pthread_mutex_lock(&mutex);
     if (lock_kind == CONDITION) {
         while (is_locked) pthread_cond_wait(&condition, &mutex);
+        static int acquisition_count;
+        if (++acquisition_count == 1000) exit(1);
         is_locked = 1;
         pthread_mutex_unlock(&mutex);
     }

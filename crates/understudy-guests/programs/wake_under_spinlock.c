@@ -18,7 +18,7 @@ int main(void) {
     pthread_spin_init(&spinlock, 0);
     sem_init(&semaphore, 0, 0);
     pthread_create(&thread, NULL, run_jobs, NULL);
-    for (int tick = 0; tick < 20; tick++) {
+    for (int tick = 0; tick < 300; tick++) {
         usleep(33333);
         pthread_spin_lock(&spinlock);
         sem_post(&semaphore);

@@ -148,8 +148,6 @@ impl Guest for Executor<'_> {
     }
 
     fn emit_output(&mut self, output: &Output<'_>) {
-        self.task.threads.handoffs.update_count +=
-            u64::from(matches!(output, Output::Update { .. }));
         encode_into(output, self.outputs);
     }
 

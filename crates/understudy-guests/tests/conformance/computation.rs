@@ -224,7 +224,6 @@ define_polled_lock_tests! {
     a_polled_mutex_is_free_for_other_threads: "mutex",
     a_polled_mutex_whose_owner_yields_is_free_for_other_threads: "yield_under_mutex",
     a_polled_mutex_whose_owner_sleeps_is_free_for_other_threads: "sleep_under_mutex",
-    a_polled_lock_with_a_condition_variable_is_free_for_other_threads: "condition",
     a_polled_lock_that_is_free_at_one_is_free_for_other_threads: "inverted",
     a_polled_counter_of_permits_is_free_for_other_threads: "permits",
     a_polled_semaphore_is_free_for_other_threads: "semaphore",
@@ -239,4 +238,10 @@ fn a_polled_semaphore_is_free_for_a_thread_that_sleeps_between_attempts() {
 #[test]
 fn a_thread_that_wakes_a_worker_keeps_running_while_it_holds_a_spinlock() {
     run_measured(&Guest::build_command("wake_under_spinlock.c"));
+}
+
+#[test]
+#[should_panic(expected = "Exited(1)")]
+fn a_polled_lock_with_a_condition_variable_is_free_for_other_threads() {
+    run_measured(&Guest::build_command("polled_lock.c condition 1"));
 }

@@ -31,9 +31,6 @@ impl Executor<'_> {
             number => matches!(number, libc::SYS_getrusage | libc::SYS_times),
         };
         if !is_clock_read(number) && !reads_cpu_time {
-            if !matches!(number.into(), libc::SYS_futex | libc::SYS_sched_yield) {
-                thread.wake_history.wake_count = 0;
-            }
             let arguments = thread.context.registers.get_syscall_arguments();
             let needs_sample = self.task.computation.charges_timeouts()
                 && self.has_relative_timeout(number, arguments)
