@@ -76,6 +76,8 @@ pub(super) struct Provisioning {
     pub next_forgiveness_at: HostTime,
     /// The time of the next search for a third rack, if one has failed since the first spare was last in such a rack.
     pub next_rack_search_at: Option<HostTime>,
+    /// The hosts in third racks to which a copy for a spare has failed. On overflow the oldest is forgotten.
+    pub failed_copy_hosts: Vec<HostIdentity>,
     /// The hosts that have refused a second spare since the search began. On overflow the oldest is forgotten.
     pub refusing_agents: Vec<AgentId>,
     /// The records that the latest backups have not received. It outlasts the epoch.
@@ -104,7 +106,10 @@ impl Replica {
         PlacementRequest {
             purpose,
             memory_bytes: self.descriptor.memory_request_bytes,
-            avoid_racks: avoided_hosts.iter().map(|host| host.rack.clone()).collect(),
+            avoid_racks: (avoided_hosts.iter().map(|host| &host.rack))
+                .chain(self.list_failing_racks(purpose))
+                .cloned()
+                .collect(),
             exclude_agents: (used_hosts.map(|host| host.agent))
                 .chain(self.spares.list_excluded_hosts(now))
                 .collect(),
@@ -424,6 +429,7 @@ impl Replica {
         agent: AgentId,
     ) {
         self.provisioning.is_unplaceable = false;
+        self.provisioning.failed_copy_hosts.clear();
         if self.spares.spares.len() > 1 {
             self.dismiss_replaced_spares(context, |_, spare| spare.host.agent != agent);
         }

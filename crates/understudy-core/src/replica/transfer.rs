@@ -235,6 +235,7 @@ impl Replica {
                 return self.handle_refusal(now, &transfer, refusal);
             }
             (TransferProgress::Failed, _) => {
+                self.record_failed_copy(now, &transfer);
                 self.keep_partial_copy(&transfer).record_failure();
                 return self.delay_next_attempt(now, &transfer);
             }
@@ -382,6 +383,7 @@ impl Replica {
                 self.keep_partial_copy(&transfer).unresponsive_since.get_or_insert(context.now);
             } else {
                 self.spares.exclude_host(context.now, agent);
+                self.record_failed_copy(context.now, &transfer);
             }
         } else if phase == Phase::Quiescing && self.execution.is_idle() {
             self.order_snapshot(context);

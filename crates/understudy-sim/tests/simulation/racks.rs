@@ -145,6 +145,23 @@ fn match_with_two_spares_in_the_racks_of_its_members_copies_to_a_third_rack() {
     assert_each(&outcomes, |it| it.spare_host.is_some_and(|host| host % 3 == 2));
 }
 
+/// The exclusion of each host of the third rack ends before the copy to the other has timed out.
+#[test]
+fn spare_goes_to_the_rack_of_a_member_while_copies_to_the_third_rack_fail() {
+    let mut faults = Vec::new();
+    for host in [2, 5, 8] {
+        faults.push(plan_fault(0, Host(host), Fault::Cordon, 3_000));
+        faults.push(plan_fault(2_000, Host(host), Fault::StallTransfers, 50_000));
+    }
+    // Two failovers use both spares, and the third needs a new one.
+    faults
+        .extend([4_000, 5_000, 40_000].map(|time| plan_fault(time, Backup, Fault::KillProcess, 0)));
+    let outcomes = run_variants(9, &faults, |it| {
+        (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Auto);
+    });
+    assert_each(&outcomes, |it| it.page_bytes.foreground == 0);
+}
+
 /// `Property::Recovery` requires a second spare, since four hosts would accept one.
 #[test]
 fn host_that_refuses_a_second_spare_is_skipped_although_it_has_the_only_free_rack() {

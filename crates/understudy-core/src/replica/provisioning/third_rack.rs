@@ -5,6 +5,7 @@
 
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
+use understudy_protocol::time::HostTime;
 
 use crate::placement::Purpose;
 use crate::replica::Replica;
@@ -12,6 +13,14 @@ use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::{Environment, TransferKind};
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::RACK_SEARCH_INTERVAL;
+use crate::replica::transfer::Transfer;
+
+/// After failed copies to this many hosts, their racks count as unusable. The exclusion of one host
+/// can end before the copy to another has timed out, so placement alone would alternate between them.
+const MIN_FAILED_HOST_COUNT: usize = 2;
+
+/// The bound on `Provisioning::failed_copy_hosts`.
+const MAX_FAILED_HOST_COUNT: usize = 16;
 
 impl Replica {
     /// Copies to a third rack, unless the spare on the host of `first_agent` is in one. Returns whether
@@ -24,6 +33,7 @@ impl Replica {
         let mut spares = self.spares.spares.iter();
         if spares.any(|it| it.host.agent == first_agent && self.is_in_third_rack(&it.host)) {
             self.provisioning.next_rack_search_at = None;
+            self.provisioning.failed_copy_hosts.clear();
             return false;
         }
         // A migration is about to change the racks of the members.
@@ -77,10 +87,39 @@ impl Replica {
         let host = context.environment.choose_host(&request);
         // A search that fails has examined the whole fleet.
         if host.is_none() {
-            self.is_status_stale |= self.provisioning.next_rack_search_at.is_none();
-            self.provisioning.next_rack_search_at = Some(context.now + RACK_SEARCH_INTERVAL);
+            self.record_failed_search(context.now);
         }
         host
+    }
+
+    fn record_failed_search(&mut self, now: HostTime) {
+        self.is_status_stale |= self.provisioning.next_rack_search_at.is_none();
+        self.provisioning.next_rack_search_at = Some(now + RACK_SEARCH_INTERVAL);
+    }
+
+    /// Notes that `transfer` has failed or stalled, although its target has not been judged as failed.
+    pub(in crate::replica) fn record_failed_copy(&mut self, now: HostTime, transfer: &Transfer) {
+        let host = &transfer.target.host;
+        if !transfer.kind.is_queued() || !self.is_in_third_rack(host) {
+            return;
+        }
+        let hosts = &mut self.provisioning.failed_copy_hosts;
+        hosts.retain(|it| it.agent != host.agent);
+        if hosts.len() == MAX_FAILED_HOST_COUNT {
+            hosts.remove(0);
+        }
+        hosts.push(host.clone());
+        if hosts.len() >= MIN_FAILED_HOST_COUNT {
+            self.record_failed_search(now);
+        }
+    }
+
+    /// Lists further `avoid_racks` for `purpose`. Each is repeated, so that it ranks below a rack with two replicas.
+    pub(super) fn list_failing_racks(&self, purpose: Purpose) -> impl Iterator<Item = &String> {
+        let hosts = &self.provisioning.failed_copy_hosts;
+        let should_avoid = hosts.len() >= MIN_FAILED_HOST_COUNT
+            && matches!(purpose, Purpose::Spare | Purpose::SecondSpare);
+        hosts.iter().filter(move |_| should_avoid).flat_map(|host| [&host.rack; 3])
     }
 
     pub(super) fn has_migration_target(&self) -> bool {
