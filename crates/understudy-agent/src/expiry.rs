@@ -23,6 +23,9 @@ const MAX_OBSERVATION_TIME: Duration = Duration::from_hours(24);
 /// The bound on observed ends, and on removals. On overflow all are forgotten, which only delays their expiry.
 const MAX_OBSERVATION_COUNT: usize = 200_000;
 
+/// The recorded retention if a holder did not publish its own. The default applies once a holder is removed.
+const UNKNOWN_RETENTION_SECONDS: u64 = 0;
+
 pub(crate) struct ExpiryTracker {
     own_retention: Duration,
     /// When this run of the agent first knew of each end.
@@ -69,8 +72,7 @@ impl ExpiryTracker {
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
     ) -> Duration {
-        let default_seconds = HostLimits::default().get_retention().as_secs();
-        (holders.into_iter().map(|host| find_retention_seconds(host).unwrap_or(default_seconds)))
+        (holders.into_iter().filter_map(find_retention_seconds))
             .chain(record.end.as_ref().and_then(|end| end.retention_seconds))
             .map(Duration::from_secs)
             .fold(self.own_retention, Duration::max)
@@ -82,8 +84,14 @@ impl ExpiryTracker {
         arbiter: &Arbiter,
         record: &MatchRecord,
     ) -> Result<Option<u64>, ArbiterError> {
-        let retention = self.get_retention(record, &read_holders(arbiter, record).await?);
-        Ok((retention > self.get_retention(record, [])).then_some(retention.as_secs()))
+        let holders = read_holders(arbiter, record).await?;
+        let retention = self.get_retention(record, &holders);
+        if retention > self.get_retention(record, []) {
+            return Ok(Some(retention.as_secs()));
+        }
+        let is_unknown = record.end.as_ref().is_some_and(|end| end.retention_seconds.is_none())
+            && holders.iter().any(|host| find_retention_seconds(host).is_none());
+        Ok(is_unknown.then_some(UNKNOWN_RETENTION_SECONDS))
     }
 
     /// Returns whether the end of `record` is older than the retention of this host and of `holders`.
@@ -92,7 +100,10 @@ impl ExpiryTracker {
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
     ) -> bool {
-        let retention = self.get_retention(record, holders);
+        self.is_older_than(record, self.get_retention(record, holders))
+    }
+
+    fn is_older_than(&self, record: &MatchRecord, retention: Duration) -> bool {
         record.end.as_ref().is_some_and(|end| {
             self.observe_end(record.descriptor.id) >= retention.min(MAX_OBSERVATION_TIME)
                 && read_wall_time() - end.ended_at >= retention
@@ -110,6 +121,13 @@ impl ExpiryTracker {
             return Ok(false);
         }
         let holders = read_holders(arbiter, record).await?;
+        let recorded_seconds = record.end.as_ref().and_then(|end| end.retention_seconds);
+        if recorded_seconds == Some(UNKNOWN_RETENTION_SECONDS)
+            && holders.len() < list_holders(record).count()
+            && !self.is_older_than(record, HostLimits::default().get_retention())
+        {
+            return Ok(false);
+        }
         Ok(holders.iter().all(|host| find_retention_seconds(host).is_some())
             && self.is_past_retention(record, &holders))
     }

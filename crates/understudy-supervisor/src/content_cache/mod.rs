@@ -68,6 +68,8 @@ impl Entries {
 #[derive(Debug)]
 pub struct ContentCache {
     directory: PathBuf,
+    /// The mount table from before the first import.
+    pub(crate) initial_mount_table: Vec<u8>,
     /// Never held during I/O, so that a hung disk blocks no lookup.
     entries: Mutex<Entries>,
     /// Held while a name in the directory and its item in `entries` change.
@@ -91,6 +93,7 @@ impl ContentCache {
         }
         Ok(Self {
             directory,
+            initial_mount_table: read_mount_table(),
             entries: Mutex::default(),
             directory_lock: Mutex::default(),
             imports: Mutex::default(),
@@ -225,6 +228,11 @@ impl ContentCache {
     fn get_entry_path(&self, hash: &ContentHash) -> PathBuf {
         self.directory.join(hash.to_string())
     }
+}
+
+/// Returns the `mountinfo` of this thread, or nothing if it cannot be read.
+pub(crate) fn read_mount_table() -> Vec<u8> {
+    fs::read("/proc/thread-self/mountinfo").unwrap_or_default()
 }
 
 /// A temporary file and the hash of what was written to it.

@@ -20,7 +20,7 @@ use understudy_protocol::time::WallTime;
 
 use super::{HostFiles, convert_path, get_path_errno};
 use crate::Progress;
-use crate::content_cache::FileVersion;
+use crate::content_cache::{FileVersion, read_mount_table};
 use crate::system_index::SystemIndex;
 use crate::visibility::Access;
 
@@ -94,6 +94,21 @@ struct HeldFile {
     content: ContentReference,
     /// The result of the latest comparison, with the version that this host had then.
     conflict: Option<(Conflict, Option<FileVersion>)>,
+}
+
+/// Returns the ids, the device, the root and the mount point of each mount in `table` at or above `path`.
+fn list_mounts<'a>(table: &'a [u8], path: &Path) -> Vec<Vec<&'a [u8]>> {
+    let escape_byte = |byte: &u8| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![*byte],
+    };
+    let path: Vec<_> = path.as_os_str().as_encoded_bytes().iter().flat_map(escape_byte).collect();
+    (table.split(|byte| *byte == b'\n'))
+        .map(|line| line.split(|byte| *byte == b' ').take(5).collect::<Vec<_>>())
+        .filter(|fields| {
+            fields.get(4).is_some_and(|it| convert_path(&path).starts_with(convert_path(it)))
+        })
+        .collect()
 }
 
 fn create_stale_result(request: &FileRequest) -> FileResult {
@@ -179,6 +194,13 @@ impl<'a> Comparison<'a> {
         Ok(match (is_changed_since_start, is_declared) {
             // A deployment that renames a directory or a link leaves the change times of its files.
             (false, false) if change_flags.any(|is_changed| is_changed) => Some(Conflict::Contents),
+            // A mount changes no time at all.
+            (false, false)
+                if list_mounts(&self.files.cache.initial_mount_table, path)
+                    != list_mounts(&read_mount_table(), path) =>
+            {
+                Some(Conflict::Contents)
+            }
             (false, false) => Some(Conflict::Everything),
             (true, true) => None,
             _ => (!is_missing).then_some(Conflict::Contents),

@@ -406,6 +406,20 @@ fn a_deployment_that_renames_a_directory_refuses_only_contents() {
 }
 
 #[test]
+fn a_deployment_that_changes_a_mount_refuses_only_contents() {
+    let mut host = Host::new().leave_system_tree();
+    for (mount_name, expected) in [("unrelated", Some(true)), ("", None)] {
+        let line = format!("9 1 8:1 /release {} rw\n", host.get_path(mount_name).display());
+        Arc::get_mut(&mut host.cache).unwrap().initial_mount_table.extend(line.bytes());
+        ["opened", "unopened"].iter().for_each(|name| host.write_file(name, "a", PACKAGE_TIME));
+        let files = host.start_root_reader(&["opened"]);
+        host.write_file("opened", "b", PACKAGE_TIME);
+        assert_eq!(host.is_stale(&files, "absent"), expected);
+        assert!(!host.can_open(&files, "unopened"));
+    }
+}
+
+#[test]
 #[should_panic(expected = "YL2")]
 fn an_unrelated_change_does_not_hide_that_hosts_differed_before_the_start() {
     let mut host = Host::new().leave_system_tree();

@@ -72,6 +72,22 @@ async fn a_shorter_retention_removes_no_results_of_hosts_that_do_not_publish_the
     assert!(arbiter.get_record::<MatchRecord>("one").await.unwrap().is_some());
 }
 
+#[tokio::test]
+async fn a_drain_records_no_retention_for_a_holder_that_does_not_publish_one() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --retention 30m");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    let arbiter = cluster.connect_arbiter().await;
+    let read_match =
+        async || arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap().value;
+    let MatchRecord { primary, backup, .. } = read_match().await;
+    let mut host: HostRecord = arbiter.get_record(&backup.host.name).await.unwrap().unwrap().value;
+    (host.compatibility_class, host.retention_seconds) = ("peer3-runtime2-cpu-b".into(), 0);
+    arbiter.put_record(&backup.host.name, &host).await.unwrap();
+    cluster.run_command(&format!("host drain {}", primary.host.name));
+    assert_eq!(read_match().await.end.unwrap().retention_seconds, Some(0));
+}
+
 /// WO6: if no upgraded host is left, the copy goes to one that truncates modification times.
 #[tokio::test]
 #[should_panic(expected = "a host of release 0.2.0 has a copy")]
