@@ -150,12 +150,11 @@ fn match_with_two_spares_in_the_racks_of_its_members_copies_to_a_third_rack() {
 fn spare_goes_to_the_rack_of_a_member_while_copies_to_the_third_rack_fail() {
     let mut faults = Vec::new();
     for host in [2, 5, 8] {
-        faults.push(plan_fault(0, Host(host), Fault::Cordon, 3_000));
+        faults.push(plan_fault(0, Host(host), Fault::Cordon, 4_200));
         faults.push(plan_fault(2_000, Host(host), Fault::StallTransfers, 50_000));
     }
-    // Two failovers use both spares, and the third needs a new one.
-    faults
-        .extend([4_000, 5_000, 40_000].map(|time| plan_fault(time, Backup, Fault::KillProcess, 0)));
+    faults.extend([4_000, 4_100].map(|time| plan_fault(time, Spare, Fault::Crash, 0)));
+    faults.push(plan_fault(40_000, Backup, Fault::Crash, 0));
     let outcomes = run_variants(9, &faults, |it| {
         (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Auto);
     });
