@@ -295,6 +295,13 @@ fn vote_waits_for_a_spare_in_another_rack_that_fetches_a_file() {
     run_generated_scenario(628_981);
 }
 
+/// An open bug, whose cause is not known. It involves no drift.
+#[test]
+#[should_panic(expected = "SeparateRacks")]
+fn seed_420988_keeps_the_members_in_separate_racks() {
+    run_generated_scenario(420_988);
+}
+
 /// An open bug: the host of a spare that has drifted twice is excluded, also for the repair that follows.
 #[test]
 #[should_panic(expected = "the members share a rack")]
