@@ -23,3 +23,13 @@ The ranges of the freeze and of the CPU overlap. The median CPU time of both com
 | Further memory for each member, MiB | 1.9 | 3.4 |
 
 The median of the cores rose by 16%. The further memory now misses its target of 2 MiB; 1.1 MiB of the rise is in the agents, whose fixed memory only 32 members share here.
+
+## Later fixes
+
+| Measure | `c5645d6` | `6b7b832` |
+|---|---|---|
+| p99 freeze of affected matches, ms | 91, 85, 91 | 86, 86, 91 |
+| Cores for 150 matches | 10.5, 11.5, 10.7 | 12.3, 10.7, 10.8 |
+| Further memory for each member, MiB | 3.5, 3.4, 3.4 | 3.5, 3.4, 3.4 |
+
+The method is the same, and all ranges overlap.

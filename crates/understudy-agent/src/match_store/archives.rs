@@ -196,11 +196,13 @@ impl MatchStore {
         self.exports.send_modify(|exports| exports.push(match_id));
         let guard = ExportGuard { exports: self.exports.clone(), match_id };
         let directory = self.get_directory(match_id);
-        let is_exit_waiting = self.is_exit_waiting.subscribe();
+        let mut is_exit_waiting = self.is_exit_waiting.subscribe();
+        let mut exit_blocker = Some(self.exit_blockers.register_export((match_id, replica)));
         let registration = self.unsaved_files.register_export((match_id, replica));
         async move {
             let (mut guard, mut delay) = (Some(guard), FIRST_RETRY_DELAY);
             let error = loop {
+                let is_exit_attempt = *is_exit_waiting.borrow();
                 let attempt = async {
                     let archive = save_archive(
                         &directory,
@@ -219,10 +221,14 @@ impl MatchStore {
                 tracing::warn!(%match_id, "the written files stay in the match process: {error:#}");
                 registration.record_refusal(snapshots.clone());
                 drop(guard.take());
-                if tokio::time::timeout(delay, registration.wait_until_discarded()).await.is_ok() {
-                    break error;
+                drop(exit_blocker.take_if(|_| is_exit_attempt));
+                let exit =
+                    async { is_exit_waiting.wait_for(|is_waiting| *is_waiting).await.is_ok() };
+                tokio::select! {
+                    () = registration.wait_until_discarded() => break error,
+                    () = tokio::time::sleep(delay) => delay *= 2,
+                    true = exit, if exit_blocker.is_some() => {}
                 }
-                delay *= 2;
             };
             let reason = format!("{error:#}");
             let write_reason = move |_: &_| fs::write(directory.join(ERROR_NAME), reason);
@@ -231,9 +237,9 @@ impl MatchStore {
         }
     }
 
-    /// Returns once the exit of the agent waits, and no export of `match_id` makes its first attempt.
+    /// Returns once the exit of the agent waits, and each export of `match_id` has made a last attempt.
     pub async fn wait_for_blocked_exit(&self, match_id: MatchId) {
-        self.unsaved_files.wait_for_first_attempts(match_id).await;
+        self.exit_blockers.wait_for_first_attempts(match_id).await;
         drop(self.is_exit_waiting.subscribe().wait_for(|is_waiting| *is_waiting).await);
     }
 

@@ -95,6 +95,8 @@ pub(crate) struct MatchStore {
     /// The match of each running final export.
     exports: watch::Sender<Vec<MatchId>>,
     pub unsaved_files: UnsavedFiles,
+    /// The final exports that have not failed in an attempt which began during an exit.
+    exit_blockers: UnsavedFiles,
     /// Whether the exit of the agent waits for the final exports.
     is_exit_waiting: watch::Sender<bool>,
     /// The time and the reason of recent failures to read final files: at most one for each match.
@@ -151,6 +153,7 @@ impl MatchStore {
             writer,
             exports: watch::Sender::default(),
             unsaved_files: UnsavedFiles::default(),
+            exit_blockers: UnsavedFiles::default(),
             is_exit_waiting: watch::Sender::default(),
             read_failures: Mutex::default(),
             ended_records: Mutex::default(),

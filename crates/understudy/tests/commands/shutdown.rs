@@ -129,6 +129,23 @@ fn an_agent_exits_with_an_error_if_no_disk_takes_its_final_files() {
 }
 
 #[test]
+fn an_agent_repeats_a_refused_export_before_it_exits() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
+    let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
+    cluster.start_match("one", "");
+    let [path, _] = ["host-1", "host-2"].map(|host| block_copies(&cluster, host, "one"));
+    cluster.run_command("match stop one");
+    cluster.signal_host("host-2", Signal::KILL);
+    // The next attempt is then due in 16 s.
+    wait_until(|| agent.read_log().matches("stay in the match process").count() >= 5, TIMEOUT);
+    fs::remove_file(&path).unwrap();
+    agent.send_signal(Signal::TERM);
+    agent.wait_for_exit();
+    let mut entries = fs::read_dir(path).unwrap();
+    assert!(entries.any(|entry| entry.unwrap().path().extension().is_some_and(|it| it == "tar")));
+}
+
+#[test]
 fn an_agent_saves_the_files_of_an_aborted_match_before_it_exits() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/many_files.c");
