@@ -1,4 +1,4 @@
-# ZK1 to ZK6, ZL1, ZL2 and ZL4: open gaps in the fixes of locks and of placement
+# ZK1 to ZK6, ZL1, ZL2, ZL4 and ZL5: open gaps in the fixes of locks and of placement
 
 **Found by** independent tests of those fixes, run by a model. No fix has been attempted, and none has a test.
 
@@ -13,5 +13,6 @@
 | ZL1 | The host of a rebalanced backup loses etcd | The rebalancer sets `is_backup_host_named` | Set it only for commands |
 | ZL2 | A host loses only an added shard | Isolation is inferred from liveness records, which are in shard 0 | Publish the shards that a host cannot reach |
 | ZL4 | One of two racks accepts no link | The first backup needs another rack, whatever its links | Apply that rule after the ranking by links |
+| ZL5 | An agent without links serves a start | It chooses itself as the primary | Rank its own host last |
 
 ZK2, ZK3, ZK4 and ZK6 are regressions of the fix of ZC3 and ZC4. It stays, since those bugs aborted or hung programs with `pthread_spin_lock`, `pthread_mutex_t` and Rust's `Mutex`.
