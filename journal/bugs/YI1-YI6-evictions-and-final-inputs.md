@@ -17,11 +17,17 @@ If the program never read an upload of over 256 KiB, reconnections at the sessio
 
 **Fix.** At the session limit, the proxy asks the primary to extend the window of a closed client that has made no progress for 2 s. Once the primary has the whole stream, the client is evicted like any idle half-closed one.
 
-**Tests.** `flushed_inputs_pass_the_window_up_to_a_bound_and_across_a_takeover`, `a_stalled_upload_is_flushed_and_kept_until_the_primary_has_it`.
+**Tests.** `flushed_inputs_pass_the_window_up_to_a_bound_and_across_a_takeover`, `a_stalled_upload_is_flushed_and_kept_until_the_primary_has_it`,
+and through the worker, with and without `EPIPE`, `a_closed_client_with_a_full_window_makes_room_for_another`.
 
 **Cost.** One flag in data packets, which released agents and clients ignore. Such a connection holds up to 6 MiB, within the total of the match.
 
-**Limit.** The session stays if the program has not accepted it, the match is at its total, or the upload exceeds the socket buffer of the proxy, which then never sees the close.
+**An upload beyond the socket buffer** hid its FIN from the proxy, which now [looks up the socket](CL5-CL6-eviction-of-a-waiting-client.md) of a local client. The primary also reports each extension at once, where the
+flush had waited for pings. The tests are `a_closed_client_whose_upload_exceeds_the_socket_buffer_makes_room_for_another` and `the_primary_reports_an_extension_as_soon_as_it_has_logged_enough_inputs`.
+
+**What remains.** The session stays if the program has not accepted it, the match is at its total, or the upload exceeds 6 MiB. The match has no room for such a stream: the kernel drops departed connections beyond 8 MiB
+in an accept queue, and evicts players beyond the total. A flush would thus replace a refusal, which the new client sees, by a cut that nobody sees.
+`the_upload_of_an_unaccepted_connection_is_flushed` and `an_upload_is_flushed_at_the_input_limit_of_the_match` are expected to fail.
 
 ## YI4: connections that are never read kept all reserved windows
 

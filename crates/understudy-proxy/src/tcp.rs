@@ -7,6 +7,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use socket2::SockRef;
 use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
+use understudy_network::peer_socket::{PeerSocketState, find_peer_socket};
 use understudy_network::send_queue::count_unacknowledged_bytes;
 use understudy_protocol::time::HostTime;
 
@@ -22,6 +23,9 @@ const MAX_PENDING_BYTES: usize = 64 << 10;
 /// error from a write, which only the end of the connection gives.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The shortest time between two lookups of the socket of a client.
+const SOCKET_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
+
 fn has_pending_upload(connection: &Connection) -> bool {
     connection.accepts_inputs() || connection.has_unflushed_inputs()
 }
@@ -33,6 +37,10 @@ pub(crate) struct TcpPeer {
     is_writable: bool,
     /// Whether the client has shut down its direction.
     is_read_closed: bool,
+    /// Absent before the first lookup, and for a client in another network namespace.
+    client_state: Option<PeerSocketState>,
+    /// Absent once `client_state` is final.
+    next_lookup_at: Option<HostTime>,
     pending_bytes: Vec<u8>,
     has_joined: bool,
     has_update_end: bool,
@@ -56,6 +64,8 @@ impl TcpPeer {
             is_readable: false,
             is_writable: true,
             is_read_closed: false,
+            client_state: None,
+            next_lookup_at: Some(HostTime(0)),
             pending_bytes: Vec::new(),
             has_joined: false,
             has_update_end: false,
@@ -78,7 +88,32 @@ impl TcpPeer {
 
     /// Returns whether either direction has ended.
     pub(crate) fn is_closing(&self) -> bool {
-        self.is_read_closed || self.has_update_end
+        self.is_read_closed || self.has_update_end || self.has_client_closed()
+    }
+
+    /// Returns whether the client is known to read no further update.
+    fn has_client_closed(&self) -> bool {
+        self.write_error.is_some() || self.client_state == Some(PeerSocketState::Closed)
+    }
+
+    /// Looks up whether the client has closed its socket. A FIN may be a half-close, and the FIN of a close may
+    /// wait behind an upload.
+    fn update_client_state(&mut self, now: HostTime, connection: &Connection) {
+        let may_have_closed = self.is_read_closed || !connection.has_send_capacity(SEGMENT_BYTES);
+        if !may_have_closed || self.next_lookup_at.is_none_or(|lookup_at| now < lookup_at) {
+            return;
+        }
+        self.next_lookup_at = Some(now + SOCKET_LOOKUP_INTERVAL);
+        let result = (self.stream.local_addr())
+            .and_then(|local_address| find_peer_socket(local_address, self.stream.peer_addr()?));
+        match result {
+            Ok(state @ Some(PeerSocketState::Open)) => self.client_state = state,
+            Ok(state) => {
+                self.client_state = state.or(self.client_state).and(Some(PeerSocketState::Closed));
+                self.next_lookup_at = None;
+            }
+            Err(error) => tracing::debug!(%error, "cannot look up the socket of a local client"),
+        }
     }
 
     /// Returns the time since which no data has moved or waited for the client.
@@ -97,13 +132,15 @@ impl TcpPeer {
             }
             // The socket may have the rest of a complete stream, which an eviction would cut.
             _ if has_pending_upload(connection) => now,
+            // The client has only shut down its direction, and may wait for an answer.
+            None if self.client_state == Some(PeerSocketState::Open) => now,
             _ => self.get_idle_start(now),
         }
     }
 
     /// Returns whether the client has closed, and the rest of its stream waits for a program that reads nothing.
     pub(crate) fn has_stalled_upload(&self, now: HostTime, connection: &Connection) -> bool {
-        self.is_read_closed
+        self.has_client_closed()
             && connection.accepts_inputs()
             && self.idle_start.is_some_and(|start| now - start >= EVICTION_SILENCE)
     }
@@ -116,6 +153,7 @@ impl TcpPeer {
         buffer: &mut [u8; SEGMENT_BYTES],
     ) -> io::Result<bool> {
         self.forward_inputs(connection, buffer)?;
+        self.update_client_state(now, connection);
         let input_count = connection.get_acknowledged_input_count();
         let has_progress =
             std::mem::replace(&mut self.acknowledged_input_count, input_count) < input_count;
@@ -269,6 +307,17 @@ mod tests {
     use crate::tokens::tests::{TCP_PORT, create_token};
 
     const NOW: HostTime = HostTime(0);
+
+    impl TcpPeer {
+        pub(crate) fn has_broken_pipe(&self) -> bool {
+            self.write_error.as_ref().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
+        }
+
+        /// Gives the peer the state that the lookup of a client on another host leaves.
+        pub(crate) fn disable_socket_lookup(&mut self) {
+            (self.client_state, self.next_lookup_at) = (None, None);
+        }
+    }
 
     fn connect_peer() -> (std::net::TcpStream, TcpPeer, Connection) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

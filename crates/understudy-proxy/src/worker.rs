@@ -446,6 +446,9 @@ impl Worker {
 }
 
 #[cfg(test)]
+mod eviction_tests;
+
+#[cfg(test)]
 mod tests {
     use understudy_client::{ConnectToken, Port};
 

@@ -131,6 +131,7 @@ impl Connection {
             let input_deadline = data.flags.input_deadline;
             *relay = RelayState {
                 bundle_destination: data.flags.accepts_bundles.then_some(source),
+                has_unlogged_inputs: data.flags.has_unlogged_inputs,
                 timing_sample: Some(TimingSample {
                     epoch: self.epoch,
                     input_deadline,

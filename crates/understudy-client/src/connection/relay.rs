@@ -17,6 +17,7 @@ const PREFETCHED_INPUT_BYTES: usize = 128;
 #[derive(Debug, Default)]
 pub(super) struct RelayState {
     pub(super) bundle_destination: Option<SocketAddr>,
+    pub(super) has_unlogged_inputs: bool,
     pub(super) timing_sample: Option<TimingSample>,
 }
 
@@ -38,11 +39,12 @@ impl Connection {
         self.is_flushing = true;
     }
 
-    /// Returns whether the primary lacks inputs after [`Self::flush_inputs`], which a leave would discard.
+    /// Returns whether a leave would discard inputs: those that the primary lacks after [`Self::flush_inputs`],
+    /// or cannot log until the program accepts the connection.
     pub fn has_unflushed_inputs(&self) -> bool {
-        self.is_flushing
-            && self.disconnect_reason.is_none()
-            && self.inputs.get_received_offset() < self.input_buffer.get_end_offset()
+        let is_incomplete = self.inputs.get_received_offset() < self.input_buffer.get_end_offset();
+        let is_unlogged = self.relay.as_ref().is_some_and(|relay| relay.has_unlogged_inputs);
+        self.disconnect_reason.is_none() && (self.is_flushing && is_incomplete || is_unlogged)
     }
 
     /// Returns whether a packet for `destination` may be sent in a bundle.

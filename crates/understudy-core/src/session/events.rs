@@ -201,6 +201,7 @@ impl PlayerSessions {
                 true => link.queues.has_final_inputs = false,
                 false => link.queues.has_inputs = false,
             }
+            let could_extend_window = link.can_extend_window();
             while written_bytes < max_bytes
                 && self.input_windows.admits_input(link, unconsumed_bytes)
             {
@@ -211,6 +212,11 @@ impl PlayerSessions {
                     None => link.leave_reason = Some(CloseReason::ProtocolViolation),
                 }
                 link.charge_rate_limit(self.now);
+            }
+            // The client would otherwise learn of the extension only at its next ping.
+            if !could_extend_window && link.can_extend_window() {
+                link.inputs.schedule_acknowledgement(self.now);
+                self.schedule.update_link(self.now, player, link);
             }
             self.events.update_link(
                 self.now,

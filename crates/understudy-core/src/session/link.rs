@@ -333,6 +333,14 @@ impl Link {
         is_open && self.is_accepted && self.closing_reason.is_none()
     }
 
+    /// Returns whether a leave would cut the stream of a connection that the program has not accepted.
+    pub(super) fn would_discard_inputs(&self) -> bool {
+        self.transport == Transport::Tcp
+            && !self.is_accepted_connection()
+            && self.accepts_inputs()
+            && self.inputs.get_read_offset() < self.inputs.get_received_offset()
+    }
+
     /// Returns whether the next frame has arrived, or is invalid, and the full window admits it.
     pub(super) fn can_log_input(&self) -> bool {
         let has_count_limit = !self.is_accepted_connection() || self.identity.is_gateway();

@@ -68,6 +68,7 @@ impl Transmitter<'_> {
             is_leaving: false,
             accepts_bundles: link.is_relayed,
             extends_window: link.can_extend_window(),
+            has_unlogged_inputs: link.is_relayed && link.would_discard_inputs(),
             input_deadline,
         }
     }

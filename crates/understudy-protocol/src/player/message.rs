@@ -22,6 +22,7 @@ const LEAVE_FLAG: u8 = 2;
 const BUNDLE_FLAG: u8 = 4;
 const INPUT_DEADLINE_FLAG: u8 = 8;
 const EXTENDED_WINDOW_FLAG: u8 = 16;
+const UNLOGGED_INPUTS_FLAG: u8 = 32;
 
 /// What the receiver of a stream has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -98,6 +99,8 @@ pub struct DataFlags {
     /// A client asks to send its last inputs beyond the window. A primary allows it
     /// [`super::stream::WINDOW_EXTENSION_BYTES`] beyond the received offset of this packet.
     pub extends_window: bool,
+    /// The primary has received inputs of a TCP stream that a leave would discard.
+    pub has_unlogged_inputs: bool,
     /// Present only in a packet for a relay.
     pub input_deadline: Option<InputDeadline>,
 }
@@ -110,6 +113,7 @@ impl DataFlags {
             is_leaving: bits & LEAVE_FLAG != 0,
             accepts_bundles: bits & BUNDLE_FLAG != 0,
             extends_window: bits & EXTENDED_WINDOW_FLAG != 0,
+            has_unlogged_inputs: bits & UNLOGGED_INPUTS_FLAG != 0,
             input_deadline: match bits & INPUT_DEADLINE_FLAG {
                 0 => None,
                 _ => Some(InputDeadline {
@@ -126,6 +130,7 @@ impl DataFlags {
                 + u8::from(self.is_leaving) * LEAVE_FLAG
                 + u8::from(self.accepts_bundles) * BUNDLE_FLAG
                 + u8::from(self.extends_window) * EXTENDED_WINDOW_FLAG
+                + u8::from(self.has_unlogged_inputs) * UNLOGGED_INPUTS_FLAG
                 + u8::from(self.input_deadline.is_some()) * INPUT_DEADLINE_FLAG,
         );
         if let Some(deadline) = self.input_deadline {

@@ -276,3 +276,58 @@ fn the_end_of_a_stream_completes_an_awaited_request() {
         it.backup.game.count_unread_inputs() == initial_count + 3
     });
 }
+
+/// Lets the last player flush an upload that exceeds its window, and returns whether the primary takes all of it.
+fn flush_upload(world: &mut World) -> bool {
+    const INPUT_COUNT: usize = 25;
+    let index = world.players.len() - 1;
+    world.players[index].connection.flush_inputs();
+    for _ in 0..20 {
+        let player = &mut world.players[index];
+        while player.sent_inputs.len() < INPUT_COUNT
+            && player.send_input(Some(vec![1; 16_000])).is_ok()
+        {}
+        world.run_for(Duration::from_millis(100));
+    }
+    !world.players[index].connection.has_unflushed_inputs()
+}
+
+#[test]
+#[should_panic(expected = "YI3: the upload is not flushed")]
+fn the_upload_of_an_unaccepted_connection_is_flushed() {
+    let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
+    let mut world = World::new(1, Conditions::PERFECT, behavior);
+    world.connect_players(TCP_PORT, 1);
+    assert!(flush_upload(&mut world), "YI3: the upload is not flushed");
+}
+
+#[test]
+#[should_panic(expected = "YI3: the upload is not flushed")]
+fn an_upload_is_flushed_at_the_input_limit_of_the_match() {
+    let mut world = create_world_with_unread_uploads();
+    world.connect_players(TCP_PORT, 1);
+    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
+        game.players_to_accept = vec![PlayerIndex(UPLOAD_COUNT as u32)];
+    }
+    assert!(flush_upload(&mut world), "YI3: the upload is not flushed");
+}
+
+#[test]
+fn the_primary_reports_an_extension_as_soon_as_it_has_logged_enough_inputs() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.run_for(Duration::from_secs(1));
+    let (now, player, mut inputs) = (world.now, PlayerIndex(0), StreamBuffer::new(0));
+    (0..15).for_each(|_| inputs.push_frame(Frame::Message(&[1; 16_000])));
+    let sessions = &mut world.get_primary().sessions;
+    let link = sessions.links.get_mut(player).unwrap();
+    (link.committed.has_program_accepted, link.requests_extension) = (true, true);
+    let (acknowledgement, flags, offset) = Default::default();
+    let bytes = inputs.get_bytes(0..inputs.get_end_offset());
+    link.inputs.receive_data(now, &StreamData { acknowledgement, flags, offset, bytes });
+    link.inputs.cancel_acknowledgement();
+    assert!(!link.can_extend_window() && !link.has_packet(now));
+    sessions.advance_link(player);
+    sessions.write_pending_events(&mut RecordWriter::new(&mut Vec::new(), Default::default()));
+    assert!(sessions.schedule.ready_players.contains(&player));
+}

@@ -130,3 +130,23 @@ fn flushed_inputs_pass_the_window_up_to_a_bound_and_across_a_takeover() {
         assert!(world.players[0].connection.get_statistics().retransmitted_packet_count < 100);
     }
 }
+
+#[test]
+fn a_relay_learns_that_a_leave_would_cut_the_stream_of_an_unaccepted_connection() {
+    for (input_count, expected) in [(4_000, false), (5_000, true)] {
+        let behavior = Behavior { reads_inputs: false, ..Behavior::ECHOING };
+        let mut world = World::new(1, Conditions::PERFECT, behavior);
+        world.connect_players(TCP_PORT, 1);
+        world.players[0].connection.enable_relay_mode();
+        (0..input_count).for_each(|_| world.players[0].send_input(Some(vec![1])).unwrap());
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.backup.game.count_unread_inputs() < input_count, expected);
+        assert_eq!(world.players[0].connection.has_unflushed_inputs(), expected);
+        world.get_primary().game.players_to_accept = vec![Default::default()];
+        world.backup.game.players_to_accept = vec![Default::default()];
+        world.connect_players(TCP_PORT, 1);
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.backup.game.count_unread_inputs(), input_count);
+        assert!(!world.players[0].connection.has_unflushed_inputs());
+    }
+}
