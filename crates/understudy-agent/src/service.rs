@@ -34,7 +34,8 @@ const HAND_OVER_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
 /// Fails if the agent cannot start, or if the drain is incomplete. Only a second signal ends it while
-/// this host holds a replica, since the match could not be repaired without a host to move to.
+/// this host holds a replica, since the match could not be repaired without a host to move to, or while
+/// only a match process has final files.
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
     configure_allocator(config.limits.get_shard_count());
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
@@ -95,7 +96,12 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let result = tokio::select! {
         result = drain_and_close(&node, &api, drain_timeout) => result,
         never = node.report_drain_progress() => match never {},
-        () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
+        () = signals.receive_signal() => {
+            for record in node.get_store().list_unsaved_ends() {
+                tracing::error!(name = record.descriptor.name, "the exit discards final files that the disk has not taken");
+            }
+            bail!("a second signal interrupted the drain")
+        }
     };
     if !node.get_membership().is_displaced()
         && let Err(error) = arbiter.delete_record::<HostLiveness>(&config.name, None).await
@@ -116,7 +122,15 @@ async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Durati
             break result;
         }
     };
-    node.get_store().sync_all_results().await.context("cannot sync the results of matches")?;
+    let mut sync_result = node.get_store().sync_all_results().await;
+    let has_unsaved_files = !node.get_store().list_unsaved_ends().is_empty();
+    if hand_over.is_err() || has_unsaved_files {
+        api.wait_for_unsaved_files().await;
+    }
+    if has_unsaved_files && !node.get_store().is_stalled() {
+        sync_result = node.get_store().sync_all_results().await;
+    }
+    sync_result.context("cannot sync the results of matches")?;
     hand_over.context("results remain on this host, and are served again when its agent returns")
 }
 

@@ -11,19 +11,23 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
-use tokio::sync::{Notify, Semaphore, watch};
+use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{MatchOutcome, MatchRecord};
-use understudy_supervisor::{ExportDelay, SnapshotError, SnapshotPort};
+use understudy_supervisor::{ExportDelay, Progress, SnapshotError, SnapshotPort};
 
 use super::archive_files::{WrittenArchive, open_archive, store_archive};
 use super::segments::create_private_directory;
-use super::sync::sync_archive;
+use super::sync::{SYNC_TIMEOUT, sync_entries};
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{
-    DiskTimeout, FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation,
+    FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation,
+    wait_with_progress,
 };
 
 const COPY_NAME: &str = "files.tar";
@@ -44,8 +48,12 @@ static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(4);
 
 /// The delay before the second attempt of a final export. It doubles, since each may fill the disk again.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 const WRITE_PART_BYTES: usize = 1 << 20;
+
+/// The bound on the parts of a final archive that wait for the disk. Beyond it the process waits.
+const MAX_QUEUED_PART_COUNT: usize = 4;
 
 /// What a host has of the final files of a match.
 pub(crate) enum StoredFiles {
@@ -76,17 +84,29 @@ fn format_archive_name(replica: ReplicaId) -> String {
     format!("files.{replica}.tar")
 }
 
+/// Returns the members whose files are the final ones of `record`.
+pub(super) fn list_final_replicas(record: &MatchRecord) -> Vec<ReplicaId> {
+    let end = record.end.as_ref().filter(|end| end.outcome != MatchOutcome::Lost);
+    let mut replicas = vec![record.backup.replica, record.primary.replica];
+    replicas
+        .retain(|replica| end.is_some_and(|end| end.final_replica.is_none_or(|it| it == *replica)));
+    replicas
+}
+
+fn list_archive_names(replicas: Vec<ReplicaId>) -> impl Iterator<Item = String> {
+    [COPY_NAME.to_owned()].into_iter().chain(replicas.into_iter().map(format_archive_name))
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("the match process hangs")]
 struct ProcessHang;
 
-/// Returns whether `error`, which is from [`save_archive`], leaves the files readable in their process.
+/// Returns whether `error`, which is from an [`ExportAttempt`], leaves the files readable in their process.
 fn is_disk_error(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(SnapshotError::Export(error)) => error.raw_os_error().is_some(),
         Some(_) => false,
-        // After a timeout, the first attempt still occupies the process.
-        None => !error.is::<ProcessHang>() && !error.is::<DiskTimeout>(),
+        None => !error.is::<ProcessHang>(),
     }
 }
 
@@ -144,32 +164,120 @@ async fn create_unnamed_file(directory: PathBuf) -> anyhow::Result<File> {
     .await
 }
 
-/// Makes one attempt to store the final files of `replica` in `directory`.
-async fn save_archive(
-    directory: &Path,
+/// Passes an archive to the thread that stores it, so that a hung disk does not occupy the match process.
+struct PartSender {
+    /// An empty part ends the archive.
+    parts: mpsc::Sender<Vec<u8>>,
+    timeout: Duration,
+    runtime: Handle,
+}
+
+impl PartSender {
+    fn send_part(&self, part: Vec<u8>) -> io::Result<()> {
+        let progress = Progress::default();
+        let result = wait_with_progress(self.parts.send(part), &progress, self.timeout);
+        Ok(self.runtime.block_on(result).map_err(|_| Errno::TIMEDOUT)?.map_err(|_| Errno::PIPE)?)
+    }
+}
+
+impl Write for PartSender {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        bytes.chunks(WRITE_PART_BYTES).try_for_each(|part| self.send_part(part.to_vec()))?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// One attempt to store the final files of `replica` in `directory`.
+struct ExportAttempt<'a> {
+    directory: &'a Path,
     replica: ReplicaId,
-    snapshots: SnapshotPort,
-    mut is_exit_waiting: watch::Receiver<bool>,
-) -> anyhow::Result<WrittenArchive> {
-    let (output_directory, is_urgent) = (directory.to_owned(), is_exit_waiting.clone());
-    let mut export = pin!(run_export(move |report_hang| {
-        let started_at = Instant::now();
-        let report_delay = |delay| {
-            if delay == ExportDelay::Hang {
-                report_hang();
-            } else if *is_urgent.borrow() || started_at.elapsed() >= FINAL_STEP_TIMEOUT {
-                snapshots.abort_program();
-            }
-        };
-        store_archive(&output_directory, &format_archive_name(replica), |file| {
-            Ok(snapshots.export_archive(file, report_delay)?)
-        })
-    }));
-    tokio::select! {
-        result = &mut export => result,
-        true = async { is_exit_waiting.wait_for(|is_waiting| *is_waiting).await.is_ok() } => {
-            wait_while_disk_answers(directory, export).await.flatten()
+    snapshots: &'a SnapshotPort,
+    is_exit_waiting: watch::Receiver<bool>,
+    /// Whether downloads read from the process, which can then be busy for any time.
+    is_process_shared: bool,
+    /// The time for which the process waits for one write.
+    write_timeout: Duration,
+    /// Notified if the attempt has stopped advancing. It still waits for its threads, which bounds their number.
+    stall: &'a Notify,
+}
+
+impl ExportAttempt<'_> {
+    async fn save_archive(&self) -> anyhow::Result<WrittenArchive> {
+        let (parts, mut queue) = mpsc::channel::<Vec<u8>>(MAX_QUEUED_PART_COUNT);
+        let (directory, name) = (self.directory.to_owned(), format_archive_name(self.replica));
+        let progress = Arc::<Progress>::default();
+        let storage = start_file_operation(progress.clone(), move |progress| {
+            store_archive(&directory, &name, |file| {
+                loop {
+                    let part = queue.blocking_recv().context("the disk has stalled the export")?;
+                    progress.record_advance();
+                    if part.is_empty() {
+                        return Ok(());
+                    }
+                    file.write_all(&part)?;
+                }
+            })
+        });
+        // After an error of the disk, `storage` fails too, and has the cause.
+        match self.send_archive(parts).await {
+            Err(error) if !is_disk_error(&error) => Err(error),
+            _ => self.wait_for_operation(storage, &progress, FILE_TIMEOUT).await,
         }
+    }
+
+    async fn send_archive(&self, parts: mpsc::Sender<Vec<u8>>) -> anyhow::Result<()> {
+        let mut sender =
+            PartSender { parts, timeout: self.write_timeout, runtime: Handle::current() };
+        let (snapshots, is_urgent) = (self.snapshots.clone(), self.is_exit_waiting.clone());
+        let hang = Arc::new(Notify::new());
+        let reporter = hang.clone();
+        let mut export = pin!(start_file_operation(Arc::default(), move |_| {
+            let started_at = Instant::now();
+            snapshots.export_archive(&mut sender, |delay| {
+                if delay == ExportDelay::Hang {
+                    reporter.notify_one();
+                } else if *is_urgent.borrow() || started_at.elapsed() >= FINAL_STEP_TIMEOUT {
+                    snapshots.abort_program();
+                }
+            })?;
+            sender.send_part(Vec::new()).map_err(SnapshotError::Export)
+        }));
+        tokio::select! {
+            biased;
+            result = &mut export => return result,
+            () = hang.notified() => ensure!(self.is_process_shared, ProcessHang),
+        }
+        self.stall.notify_one();
+        export.await
+    }
+
+    /// Syncs `archive` and the directory, and gives the archive its final name.
+    async fn sync_archive(&self, archive: WrittenArchive) -> anyhow::Result<()> {
+        let (directory, progress) = (self.directory.to_owned(), Arc::<Progress>::default());
+        let sync = start_file_operation(progress.clone(), move |progress| {
+            archive.sync_content()?;
+            progress.record_advance();
+            sync_entries(&directory, progress)
+        });
+        self.wait_for_operation(sync, &progress, SYNC_TIMEOUT).await
+    }
+
+    async fn wait_for_operation<T>(
+        &self,
+        operation: impl Future<Output = T>,
+        progress: &Progress,
+        stall_timeout: Duration,
+    ) -> T {
+        let mut operation = pin!(operation);
+        if let Ok(result) = wait_with_progress(&mut operation, progress, stall_timeout).await {
+            return result;
+        }
+        self.stall.notify_one();
+        operation.await
     }
 }
 
@@ -185,7 +293,7 @@ impl MatchStore {
     }
 
     /// Saves the files of `replica`, whose program or match is over. The export counts as running from
-    /// this call on, and until its files can be read. If the disk refuses them, they are read from the
+    /// this call on, and until its files can be read. If the disk refuses them or hangs, they are read from the
     /// process, and the export is repeated until it succeeds or `unsaved_files` discards the match.
     pub fn export_files(
         &self,
@@ -200,33 +308,50 @@ impl MatchStore {
         let mut exit_blocker = Some(self.exit_blockers.register_export((match_id, replica)));
         let registration = self.unsaved_files.register_export((match_id, replica));
         async move {
-            let (mut guard, mut delay) = (Some(guard), FIRST_RETRY_DELAY);
+            let (guard, mut delay) = (Mutex::new(Some(guard)), FIRST_RETRY_DELAY);
+            let serve_from_process = || {
+                registration.record_refusal(snapshots.clone());
+                drop(guard.lock().take());
+            };
             let error = loop {
-                let is_exit_attempt = *is_exit_waiting.borrow();
-                let attempt = async {
-                    let archive = save_archive(
-                        &directory,
-                        replica,
-                        snapshots.clone(),
-                        is_exit_waiting.clone(),
-                    );
-                    let archive = archive.await?;
-                    drop(guard.take());
-                    sync_archive(directory.clone(), archive).await
+                let (is_exit_attempt, stall) = (*is_exit_waiting.borrow(), Notify::new());
+                let attempt = ExportAttempt {
+                    directory: &directory,
+                    replica,
+                    snapshots: &snapshots,
+                    is_exit_waiting: is_exit_waiting.clone(),
+                    is_process_shared: registration.is_refused(),
+                    write_timeout: delay.max(FILE_TIMEOUT),
+                    stall: &stall,
                 };
-                let Err(error) = attempt.await else { return Ok(()) };
+                let run_attempt = async {
+                    let archive = attempt.save_archive().await?;
+                    drop(guard.lock().take());
+                    attempt.sync_archive(archive).await
+                };
+                let handle_stall = async {
+                    stall.notified().await;
+                    tracing::warn!(%match_id, "the export has stalled, so the match process serves the written files");
+                    serve_from_process();
+                    drop(exit_blocker.take());
+                    registration.wait_until_discarded().await
+                };
+                let result = tokio::select! {
+                    result = run_attempt => result,
+                    () = handle_stall => bail!("the export has stalled"),
+                };
+                let Err(error) = result else { return Ok(()) };
                 if !is_disk_error(&error) {
                     break error;
                 }
                 tracing::warn!(%match_id, "the written files stay in the match process: {error:#}");
-                registration.record_refusal(snapshots.clone());
-                drop(guard.take());
+                serve_from_process();
                 drop(exit_blocker.take_if(|_| is_exit_attempt));
                 let exit =
                     async { is_exit_waiting.wait_for(|is_waiting| *is_waiting).await.is_ok() };
                 tokio::select! {
                     () = registration.wait_until_discarded() => break error,
-                    () = tokio::time::sleep(delay) => delay *= 2,
+                    () = tokio::time::sleep(delay) => delay = (2 * delay).min(MAX_RETRY_DELAY),
                     true = exit, if exit_blocker.is_some() => {}
                 }
             };
@@ -287,12 +412,10 @@ impl MatchStore {
         record: &MatchRecord,
         is_holder: bool,
     ) -> anyhow::Result<StoredFiles> {
-        let Some(end) = record.end.as_ref().filter(|end| end.outcome != MatchOutcome::Lost) else {
+        let (match_id, replicas) = (record.descriptor.id, list_final_replicas(record));
+        if replicas.is_empty() {
             return Ok(StoredFiles::Missing(None));
-        };
-        let match_id = record.descriptor.id;
-        let mut replicas = vec![record.backup.replica, record.primary.replica];
-        replicas.retain(|replica| end.final_replica.is_none_or(|it| it == *replica));
+        }
         self.wait_for_export(match_id).await?;
         if let Some(snapshots) = replicas
             .iter()
@@ -302,8 +425,7 @@ impl MatchStore {
         }
         let directory = self.get_directory(match_id);
         run_download_operation(move |progress| {
-            let replica_names = replicas.into_iter().map(format_archive_name);
-            for name in [COPY_NAME.to_owned()].into_iter().chain(replica_names) {
+            for name in list_archive_names(replicas) {
                 if let Some(file) = open_archive(&directory, &name, progress)? {
                     return Ok(StoredFiles::Archive(file));
                 }
@@ -317,6 +439,19 @@ impl MatchStore {
             })
         })
         .await
+    }
+
+    /// Returns whether the disk has a synced archive of the end that `record` has. It reads no content.
+    pub async fn has_synced_archive(&self, record: &MatchRecord) -> bool {
+        let (directory, replicas) =
+            (self.get_directory(record.descriptor.id), list_final_replicas(record));
+        if replicas.is_empty() || self.is_stalled() {
+            return false;
+        }
+        let search = run_download_operation(move |_| {
+            io::Result::Ok(list_archive_names(replicas).any(|name| directory.join(name).exists()))
+        });
+        search.await.unwrap_or(false)
     }
 
     /// Returns an operation that stores the archive of another host, which it reads from `source`. The
@@ -366,6 +501,7 @@ mod tests {
     use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
     use super::*;
+    use crate::disk::DiskTimeout;
 
     #[tokio::test]
     async fn only_the_exports_of_a_hung_process_fail() {

@@ -3,6 +3,7 @@
 mod archive_files;
 mod archives;
 mod checksums;
+mod recent_ends;
 mod segments;
 mod sync;
 mod unsaved_files;
@@ -23,6 +24,7 @@ use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
 
 pub(crate) use self::archives::StoredFiles;
+use self::recent_ends::RecentEnds;
 pub(crate) use self::segments::Segments;
 use self::segments::{create_private_directory, write_segment};
 use self::unsaved_files::UnsavedFiles;
@@ -103,6 +105,7 @@ pub(crate) struct MatchStore {
     read_failures: Mutex<HashMap<MatchId, (Instant, String)>>,
     /// The ends that the repair task has not taken yet: one for each member on this host.
     ended_records: Mutex<Vec<MatchRecord>>,
+    recent_ends: Mutex<RecentEnds>,
     end_notification: Notify,
     repair_request: Notify,
 }
@@ -157,6 +160,7 @@ impl MatchStore {
             is_exit_waiting: watch::Sender::default(),
             read_failures: Mutex::default(),
             ended_records: Mutex::default(),
+            recent_ends: Mutex::default(),
             end_notification: Notify::new(),
             repair_request: Notify::new(),
         })

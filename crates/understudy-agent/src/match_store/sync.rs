@@ -10,19 +10,19 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
 
-use super::archive_files::{WrittenArchive, finish_sync};
+use super::archive_files::finish_sync;
 use super::checksums::remove_own_checksums;
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
 
 /// The longest wait for the sync of one file.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const SYNC_TIMEOUT: Duration = Duration::from_secs(60);
 const SYNC_CONCURRENCY: usize = 16;
 
 /// The file that exists once the copy is synced, and no other host can add to it.
 const COMPLETE_MARKER_NAME: &str = "complete";
 
-fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
+pub(super) fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
     let ignore_absence = |result: io::Result<()>| match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
@@ -51,15 +51,6 @@ fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
 /// Syncs the directory of a match with its files, and gives its archives their final names.
 pub(super) async fn sync_directory(directory: PathBuf) -> anyhow::Result<()> {
     run_file_operation(SYNC_TIMEOUT, move |progress| sync_entries(&directory, progress)).await
-}
-
-/// Does the same after the sync of `archive`, which is in `directory`.
-pub(super) async fn sync_archive(
-    directory: PathBuf,
-    archive: WrittenArchive,
-) -> anyhow::Result<()> {
-    run_file_operation(SYNC_TIMEOUT, move |_| archive.sync_content()).await?;
-    sync_directory(directory).await
 }
 
 impl MatchStore {
@@ -100,6 +91,7 @@ impl MatchStore {
 
     /// Notes that a member on this host has found the end in `record`, and has queued its last write.
     pub fn report_end(&self, record: &MatchRecord) {
+        self.remember_end(record);
         self.ended_records.lock().push(record.clone());
         self.end_notification.notify_one();
     }

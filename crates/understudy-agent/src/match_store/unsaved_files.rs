@@ -38,6 +38,11 @@ impl UnsavedFiles {
         has_entry(&self.0.borrow(), match_id, true)
     }
 
+    /// Returns whether an export of `match_id` is unfinished.
+    pub(super) fn has_export(&self, match_id: MatchId) -> bool {
+        self.0.borrow().keys().any(|key| key.0 == match_id)
+    }
+
     /// Returns once each export of `match_id` has ended, or has been refused by the disk.
     pub async fn wait_for_first_attempts(&self, match_id: MatchId) {
         drop(self.0.subscribe().wait_for(|entries| !has_entry(entries, match_id, false)).await);
@@ -55,6 +60,10 @@ impl Registration {
         entries.send_modify(|entries| {
             entries.entry(*key).and_modify(|port| *port = Some(snapshots));
         });
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.0.find_process(self.1).is_some()
     }
 
     pub async fn wait_until_discarded(&self) {

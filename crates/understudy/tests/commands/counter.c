@@ -9,6 +9,7 @@
 // Each tick counts to $WORK_COUNT. It exits after $TICK_COUNT ticks.
 // On SIGUSR2 it reads $OPEN_PATH. With $DRIFTS, the numbers differ between its processes.
 // With $REMOVES_PERMISSIONS, its saved file and directory are unreadable.
+// With $SAVED_BYTES, it also writes a file of that size.
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -59,6 +60,12 @@ int main(int argument_count, char **arguments) {
     write_file("saves/greeting.txt", getenv("GREETING") ? getenv("GREETING") : "none");
     if (getenv("REMOVES_PERMISSIONS") && (chmod("saves/greeting.txt", 0200) || chmod("saves", 0100)))
         abort();
+    if (getenv("SAVED_BYTES")) {
+        char *text = calloc((size_t)atol(getenv("SAVED_BYTES")) + 1, 1);
+        if (!text) abort();
+        write_file("large.txt", memset(text, 'x', (size_t)atol(getenv("SAVED_BYTES"))));
+        free(text);
+    }
     if (getenv("LISTEN_DELAY_SECONDS")) sleep((unsigned)atoi(getenv("LISTEN_DELAY_SECONDS")));
 
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};

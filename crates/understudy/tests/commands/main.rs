@@ -29,3 +29,4 @@ mod stalled_spares;
 mod status_page;
 mod stopped_clock;
 mod support;
+mod unsaved_files;

@@ -69,7 +69,7 @@ fn assert_complete_results(cluster: &TestCluster) {
 }
 
 #[track_caller]
-fn assert_final_files(cluster: &TestCluster) {
+pub fn assert_final_files(cluster: &TestCluster) {
     cluster.run_command("match files one --output-dir files");
     assert_eq!(fs::read(cluster.get_path("files/home/match/result.txt")).unwrap(), b"finished");
     fs::remove_dir_all(cluster.get_path("files")).unwrap();

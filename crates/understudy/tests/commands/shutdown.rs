@@ -116,7 +116,7 @@ fn an_agent_whose_results_no_host_takes_fails_and_serves_them_after_its_restart(
 }
 
 #[test]
-fn an_agent_exits_with_an_error_if_no_disk_takes_its_final_files() {
+fn only_a_second_signal_discards_final_files_that_no_disk_takes() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
     let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
     cluster.start_match("one", "");
@@ -125,7 +125,11 @@ fn an_agent_exits_with_an_error_if_no_disk_takes_its_final_files() {
     cluster.run_command("match stop one");
     cluster.signal_host("host-2", Signal::TERM);
     agent.send_signal(Signal::TERM);
+    agent.wait_for_log("the exit waits for a disk to take final files");
+    agent.send_signal(Signal::TERM);
     assert_eq!(agent.wait_for_exit().code(), Some(1));
+    let log = agent.read_log();
+    assert!(log.contains("the exit discards final files") && !log.contains("results remain"));
 }
 
 #[test]

@@ -61,6 +61,9 @@ pub(in crate::api) struct CopyQuery {
 pub(in crate::api) struct CopyRequest {
     /// The ends of the output and of the recording on `from_host`. Absent if it cannot read its disk.
     stored_lengths: Option<[u64; 2]>,
+    /// If set, nothing is copied: `from_host` exits, and reports that it has synced the final files.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_report: bool,
 }
 
 /// Copy the results of a match to the host of this agent.
@@ -76,8 +79,14 @@ pub(in crate::api) async fn copy_results(
     State(state): SharedState,
     PathName(name): PathName,
     UrlQuery(query): UrlQuery<CopyQuery>,
-    JsonBody(CopyRequest { stored_lengths }): JsonBody<CopyRequest>,
+    JsonBody(CopyRequest { stored_lengths, is_report }): JsonBody<CopyRequest>,
 ) -> ApiResult<StatusCode> {
+    if is_report {
+        let id = query.id.and_then(|id| u64::from_str_radix(&id, 16).ok());
+        let id = id.ok_or_else(|| RequestError::reject_request("is_report requires a valid id"))?;
+        state.node.get_store().record_remote_copy(MatchId(id));
+        return Ok(StatusCode::NO_CONTENT);
+    }
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
     let (store, descriptor) = (state.node.get_store(), view.get_record().descriptor.clone());
     if view.get_record().end.is_none() {
@@ -336,7 +345,18 @@ impl ApiState {
         let MatchDescriptor { id, name, .. } = &record.descriptor;
         let query = CopyQuery { id: Some(id.to_string()), from_host: Some(self.host_name.clone()) };
         let request = ApiRequest::new(Method::POST, format_match_path(name, "/copy")?);
-        Ok(request.set_query(&query).set_body(&CopyRequest { stored_lengths }))
+        Ok(request.set_query(&query).set_body(&CopyRequest { stored_lengths, is_report: false }))
+    }
+
+    /// Tells `target` that this host has synced the final files of `record`.
+    pub(super) async fn report_synced_files(
+        &self,
+        record: &MatchRecord,
+        target: &HostRecord,
+    ) -> ApiResult<()> {
+        let body = CopyRequest { stored_lengths: None, is_report: true };
+        let request = self.create_copy_request(record, None)?.set_body(&body);
+        self.forward_request(target, request, SHORT_PROBE_TIMEOUT).await.map(drop)
     }
 
     /// Returns once both members of the running match of `record` have all bytes that this host stores of it.
@@ -516,7 +536,10 @@ impl ApiState {
             let mut refusing_hosts = Vec::new();
             for target in choose_targets(record, &hosts, &self.host_name) {
                 match self.offer_copy(record, target, request).await {
-                    Ok(()) => copy_count += 1,
+                    Ok(()) => {
+                        self.node.get_store().record_remote_copy(record.descriptor.id);
+                        copy_count += 1;
+                    }
                     Err(error) => {
                         reason = format!("host {}: {}", target.identity.name, error.0);
                         if error.has_code(ErrorCode::Conflict) {

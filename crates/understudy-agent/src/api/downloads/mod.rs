@@ -3,6 +3,7 @@
 mod archives;
 mod chunks;
 mod copies;
+mod exit;
 mod limits;
 mod permissions;
 mod repairs;

@@ -24,9 +24,10 @@ use crate::match_store::StoredFiles;
 use crate::node::ReplicaArtifacts;
 
 pub(super) const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between two attempts doubles up to this, and further if the match has ended and the local
-/// disk fails.
+/// The interval between two attempts doubles up to this.
 pub(super) const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// The same bound if the match has ended and the local disk fails.
+const MAX_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 /// The number of running matches, and of ended ones, whose copies are repaired at once.
 const REPAIR_CONCURRENCY: usize = 4;
 
@@ -198,7 +199,7 @@ pub(super) async fn repair_ended_match(state: &Arc<ApiState>, id: MatchId, name:
     while let Err(error) = attempt_repair().await {
         tracing::debug!(name, error = %error.0, "cannot complete the results");
         tokio::time::sleep(interval).await;
-        interval *= 2;
+        interval = (2 * interval).min(MAX_DISK_RETRY_INTERVAL);
         // Each attempt would fill a disk again that has no room for the files.
         if !error.has_code(ErrorCode::Internal) {
             interval = interval.min(MAX_RETRY_INTERVAL);
