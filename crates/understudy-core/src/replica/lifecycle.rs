@@ -43,8 +43,15 @@ impl Replica {
     }
 
     /// Returns a lower bound on the time since the program received the SIGTERM of a stop, or zero.
+    /// It excludes freezes, in which the clocks of the match stand still.
     pub fn get_stop_age(&self, now: HostTime) -> Duration {
-        self.execution.stop_signaled_at.map_or(Duration::ZERO, |time| now - time)
+        let guest_time = self.execution.metadata.signals.find_time(SignalCommand::TERMINATE.id);
+        (self.execution.stop_signaled_at.zip(guest_time)).map_or(
+            Duration::ZERO,
+            |(host_time, guest_time)| {
+                (now - host_time).min(self.clock.get_time(now, None) - guest_time)
+            },
+        )
     }
 
     /// Returns whether the next signal waits for an answer of the backup. A primary runs a few steps after

@@ -80,6 +80,10 @@ impl SignalHistory {
         self.0.back().map(|signal| signal.id)
     }
 
+    pub fn find_time(&self, id: SignalId) -> Option<GuestTime> {
+        self.0.iter().rfind(|signal| signal.id == id).map(|signal| signal.time)
+    }
+
     pub fn find_step(&self, id: SignalId) -> Option<Step> {
         self.0.iter().rfind(|signal| signal.id == id).map(|signal| signal.step)
     }

@@ -98,6 +98,27 @@ fn a_repeated_stop_counts_its_timeout_from_the_first_sigterm() {
 }
 
 #[test]
+fn a_repeated_stop_does_not_count_an_earlier_freeze_against_its_timeout() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 60s");
+    let options = "--primary-host host-1 --backup-host host-2";
+    cluster.run_command(&format!(
+        "match start --name one --udp 7000 {options} -- ./counter reporting"
+    ));
+    let started_at = Instant::now();
+    let mut first_stop = cluster.create_command("match stop one --timeout 10m").spawn().unwrap();
+    wait_until(|| count_signals(&cluster, "SIGTERM") > 0, TIMEOUT);
+    cluster.signal_host("host-2", Signal::STOP);
+    thread::sleep(Duration::from_secs(10));
+    cluster.signal_host("host-2", Signal::CONT);
+    cluster.run_command(&format!("match signal one {}", Signal::USR1.as_raw()));
+    let summary = cluster.read_json("match stop one --timeout 10s");
+    // The clocks of the match run during less than 2 s of the freeze.
+    assert!(started_at.elapsed() >= Duration::from_secs(18), "{:?}", started_at.elapsed());
+    assert_eq!(summary["exit_status"], json!({"signaled": 9}));
+    assert!(first_stop.wait().unwrap().success());
+}
+
+#[test]
 fn stops_a_match_that_has_no_host_for_its_repair() {
     for failed_host in ["host-1", "host-2"] {
         let cluster = TestCluster::start_cluster("--hosts 2");
