@@ -86,12 +86,17 @@ impl ExpiryTracker {
     ) -> Result<Option<u64>, ArbiterError> {
         let holders = read_holders(arbiter, record).await?;
         let retention = self.get_retention(record, &holders);
+        let recorded_seconds = record.end.as_ref().and_then(|end| end.retention_seconds);
+        let is_unknown = recorded_seconds == Some(UNKNOWN_RETENTION_SECONDS)
+            || holders.iter().any(|host| find_retention_seconds(host).is_none());
+        // The record has one value. The mark stands for the default, so it also covers each shorter retention.
+        if is_unknown && retention < HostLimits::default().get_retention() {
+            return Ok(Some(UNKNOWN_RETENTION_SECONDS).filter(|it| recorded_seconds != Some(*it)));
+        }
         if retention > self.get_retention(record, []) {
             return Ok(Some(retention.as_secs()));
         }
-        let is_unknown = record.end.as_ref().is_some_and(|end| end.retention_seconds.is_none())
-            && holders.iter().any(|host| find_retention_seconds(host).is_none());
-        Ok(is_unknown.then_some(UNKNOWN_RETENTION_SECONDS))
+        Ok((is_unknown && recorded_seconds.is_none()).then_some(UNKNOWN_RETENTION_SECONDS))
     }
 
     /// Returns whether the end of `record` is older than the retention of this host and of `holders`.

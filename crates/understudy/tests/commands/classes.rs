@@ -6,6 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use understudy_operator::AgentConfig;
+use understudy_operator::client::transport::{ApiRequest, Transport, read_body};
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 use understudy_testing::{expect_success, wait_until};
 
@@ -86,6 +87,57 @@ async fn a_drain_records_no_retention_for_a_holder_that_does_not_publish_one() {
     arbiter.put_record(&backup.host.name, &host).await.unwrap();
     cluster.run_command(&format!("host drain {}", primary.host.name));
     assert_eq!(read_match().await.end.unwrap().retention_seconds, Some(0));
+}
+
+#[tokio::test]
+async fn a_published_retention_below_the_default_does_not_replace_an_unknown_one() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --retention 10m");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    let arbiter = cluster.connect_arbiter().await;
+    let read_match =
+        async || arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap().value;
+    let mut record = read_match().await;
+    let drain_command = format!("host drain {}", record.primary.host.name);
+    let mut host: HostRecord = arbiter.get_record("host-1").await.unwrap().unwrap().value;
+    (host.identity.name, host.identity.agent.0, host.retention_seconds) =
+        ("longer".into(), 1, 1_800);
+    arbiter.put_record("longer", &host).await.unwrap();
+    (host.identity.name, host.identity.agent.0, host.retention_seconds) = ("earlier".into(), 2, 0);
+    host.compatibility_class = "peer3-runtime2-cpu-b".into();
+    arbiter.put_record("earlier", &host).await.unwrap();
+    for (old_host, seconds) in
+        [("earlier", None), ("earlier", Some(0)), ("earlier", Some(1_800)), ("removed", Some(0))]
+    {
+        let end = record.end.as_mut().unwrap();
+        (end.copy_hosts, end.retention_seconds) = (vec!["longer".into(), old_host.into()], seconds);
+        arbiter.put_record("one", &record).await.unwrap();
+        cluster.run_command(&drain_command);
+        assert_eq!(
+            read_match().await.end.unwrap().retention_seconds,
+            Some(0),
+            "{old_host} {seconds:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_download_prefers_a_copy_that_keeps_modification_times() {
+    let cluster = start_with_earlier_release(4).await;
+    kill_hosts(&cluster, &["host-2"]);
+    cluster.run_command("host drain host-1");
+    kill_hosts(&cluster, &["host-1"]);
+    // Release 0.2.0 stores a directory instead of the archive. This one shows which copy is served.
+    let directory = get_match_directory(&cluster, "host-3");
+    fs::create_dir(directory.join("files")).unwrap();
+    fs::remove_file(directory.join("files.tar")).unwrap();
+    let config = load_admin_config(&cluster);
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    let request = ApiRequest::new("GET".parse().unwrap(), "/v1/matches/one/files");
+    let response = transport.send_request(config.endpoints[3], &request).await.unwrap();
+    assert!(
+        String::from_utf8_lossy(read_body(response).await.unwrap().body()).contains("result.txt")
+    );
 }
 
 /// WO6: if no upgraded host is left, the copy goes to one that truncates modification times.

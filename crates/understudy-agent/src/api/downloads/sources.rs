@@ -9,6 +9,7 @@ use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::{ErrorCode, MatchState};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
+use understudy_protocol::compatibility::is_second_release_or_earlier;
 use understudy_protocol::records::{
     HostRecord, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
@@ -289,15 +290,35 @@ impl Sources {
         let name = &self.view.get_record().descriptor.name;
         let request = ApiRequest::new(Method::GET, format_match_path(name, "/files")?)
             .set_query(&self.view.create_query());
-        let open_archive = async |host_name| match self.find_remote_host(host_name).await? {
+        let open_archive = async |host| match host {
             Some(host) => {
                 Ok(self.state.forward_download(&host, request.clone()).await?.into_body())
             }
             None => open_local_archive(&self.state, &self.view).await,
         };
-        let mut failures = Failures::default();
+        let MatchRecord { primary, backup, .. } = self.view.get_record();
+        // A copy on a host of release 0.2.0 has modification times in whole seconds.
+        let is_inexact = |host: &HostRecord| {
+            is_second_release_or_earlier(&host.compatibility_class)
+                && [primary, backup].iter().all(|member| member.host.name != host.identity.name)
+        };
+        let (mut failures, mut inexact_hosts) = (Failures::default(), Vec::new());
         for host_name in self.host_names.iter().filter(|name| is_holder(&self.view, name)) {
-            match open_archive(host_name).await {
+            let result = match self.find_remote_host(host_name).await {
+                Ok(Some(host)) if is_inexact(&host) => {
+                    inexact_hosts.push((host_name, host));
+                    continue;
+                }
+                Ok(host) => open_archive(host).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(archive) => return Ok(archive),
+                Err(error) => self.add_failure(&mut failures, host_name, error),
+            }
+        }
+        for (host_name, host) in inexact_hosts {
+            match open_archive(Some(host)).await {
                 Ok(archive) => return Ok(archive),
                 Err(error) => self.add_failure(&mut failures, host_name, error),
             }
