@@ -6,7 +6,8 @@
 
 **Fix.** If the stalled acquisition has another source, the copy removes the acquisitions of that source from the table, and starts its own.
 
-**Still open.** A tree waits up to 10 s for a part that the stalled download of a different tree holds.
+A tree also waited up to 10 s for a part that the stalled download of other files held. An acquisition therefore names the source for which it waits, and the same rule applies to that source.
+The test of this is `a_tree_does_not_wait_for_the_stalled_download_of_a_shared_part`.
 
 **Cost.** Content can be downloaded twice. With a hung disk, such a copy is refused after 500 ms, not 250 ms.
 

@@ -22,11 +22,11 @@ use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::ContentHash;
+use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::records::HostIdentity;
 use understudy_supervisor::{MAX_VERIFICATION_AGE, Progress, TreePart};
 
-use super::acquisitions::Acquisition;
+use super::acquisitions::{Acquisition, AwaitedSource};
 use super::messages::{ContentOffer, Reply, Request};
 use crate::disk::{
     FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
@@ -91,7 +91,8 @@ pub(super) async fn accept_contents(
 ) -> anyhow::Result<()> {
     let is_urgent = kind == TransferKind::Foreground;
     let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
-    let source = ContentSource { host: host.clone(), source: offer.source, priority };
+    let source =
+        ContentSource { host: host.clone(), source: offer.source, priority, stalled_source: None };
     // Players wait for a repair, and the pages of a spare are refreshed many times.
     let verifies_first = !is_urgent && kind != TransferKind::Staging;
     let mut acquisition = pin!(async {
@@ -135,8 +136,12 @@ pub(crate) async fn fetch_content(
     source: &HostIdentity,
     content: ContentReference,
 ) -> anyhow::Result<()> {
-    let source =
-        ContentSource { host: host.clone(), source: source.clone(), priority: Priority::Seeding };
+    let source = ContentSource {
+        host: host.clone(),
+        source: source.clone(),
+        priority: Priority::Seeding,
+        stalled_source: None,
+    };
     source.verify_contents(Arc::new(vec![content.clone()]), MAX_VERIFICATION_AGE).await?;
     source.acquire_content(&content).await
 }
@@ -174,6 +179,8 @@ struct ContentSource {
     host: Arc<Host>,
     source: HostIdentity,
     priority: Priority,
+    /// Another source, which has stalled. Its acquisitions are replaced instead of joined.
+    stalled_source: Option<AgentId>,
 }
 
 impl ContentSource {
@@ -221,20 +228,24 @@ impl ContentSource {
 
     async fn import_or_download(&self, content: &ContentReference) -> anyhow::Result<()> {
         let timeout = self.get_progress_timeout();
-        let mut has_detached = false;
+        let mut requester = self.clone();
         while !self.host.content_cache.contains_content(content) {
             let acquisition = if content.is_tree() {
-                self.start_tree(content.clone())
+                requester.start_tree(content.clone())
             } else {
-                self.start_entry(TreePart { content: content.clone(), members: Vec::new() })
+                requester.start_entry(TreePart { content: content.clone(), members: Vec::new() })
             };
             let result =
                 wait_with_progress(acquisition.result, &acquisition.progress, timeout).await;
             let describe_content = || format!("cannot get {}", content.path.escape_ascii());
             // The source of another match may have stalled or failed where this one will not.
-            if result.is_err() && acquisition.source != self.source.agent && !has_detached {
-                self.host.content_acquisitions.detach_source(acquisition.source);
-                has_detached = true;
+            let sources = [*acquisition.awaited_source.lock(), acquisition.source];
+            if result.is_err()
+                && requester.stalled_source.is_none()
+                && let Some(source) = sources.into_iter().find(|it| *it != self.source.agent)
+            {
+                self.host.content_acquisitions.detach_source(source);
+                requester.stalled_source = Some(source);
                 continue;
             }
             if acquisition.source == self.source.agent || result.is_err() {
@@ -255,31 +266,44 @@ impl ContentSource {
     fn start_acquisition(
         &self,
         key: (ContentHash, bool),
-        create_task: impl FnOnce(Self, Arc<Progress>) -> BoxFuture<'static, anyhow::Result<()>>,
+        create_task: impl FnOnce(
+            Self,
+            Arc<Progress>,
+            AwaitedSource,
+        ) -> BoxFuture<'static, anyhow::Result<()>>,
     ) -> Acquisition {
         let mut acquisitions = self.host.content_acquisitions.0.lock();
+        if acquisitions.get(&key).is_some_and(|it| Some(it.source) == self.stalled_source) {
+            acquisitions.remove(&key);
+        }
         let acquisition = acquisitions.entry(key).or_insert_with(|| {
             let (host, progress) = (self.host.clone(), Arc::<Progress>::default());
-            let task = create_task(self.clone(), progress.clone());
+            let awaited_source = AwaitedSource::new(self.source.agent.into());
+            let task = create_task(self.clone(), progress.clone(), awaited_source.clone());
             let task = tokio::spawn(async move {
                 let result = task.await.map_err(|error| format!("{error:#}"));
                 host.content_acquisitions.0.lock().remove(&key);
                 result
             });
             let result = task.map(|result| result.map_err(|error| error.to_string())?);
-            Acquisition { result: result.boxed().shared(), progress, source: self.source.agent }
+            Acquisition {
+                result: result.boxed().shared(),
+                progress,
+                source: self.source.agent,
+                awaited_source,
+            }
         });
         acquisition.clone()
     }
 
     fn start_tree(&self, tree: ContentReference) -> Acquisition {
-        self.start_acquisition((tree.hash, true), |source, progress| {
-            async move { source.acquire_tree(tree, &progress).await }.boxed()
+        self.start_acquisition((tree.hash, true), |source, progress, awaited_source| {
+            async move { source.acquire_tree(tree, &progress, &awaited_source).await }.boxed()
         })
     }
 
     fn start_entry(&self, part: TreePart) -> Acquisition {
-        self.start_acquisition((part.content.hash, false), |source, progress| {
+        self.start_acquisition((part.content.hash, false), |source, progress, _| {
             async move {
                 let content = part.content.clone();
                 let cache = &source.host.content_cache;
@@ -299,9 +323,10 @@ impl ContentSource {
         &self,
         tree: ContentReference,
         progress: &Arc<Progress>,
+        awaited_source: &AwaitedSource,
     ) -> anyhow::Result<()> {
-        self.acquire_part(TreePart { content: tree.clone(), members: Vec::new() }, progress)
-            .await?;
+        let index = TreePart { content: tree.clone(), members: Vec::new() };
+        self.acquire_part(index, progress, awaited_source).await?;
         let (cache, reference) = (self.host.content_cache.clone(), tree.clone());
         let parts = start_file_operation(progress.clone(), move |_| {
             let parts = cache.list_tree_parts(&reference)?;
@@ -312,17 +337,24 @@ impl ContentSource {
         });
         let parts = parts.await?;
         for part in &parts {
-            self.acquire_part(part.clone(), progress).await?;
+            self.acquire_part(part.clone(), progress, awaited_source).await?;
         }
         let cache = self.host.content_cache.clone();
         start_file_operation(progress.clone(), move |_| cache.insert_tree(&tree, &parts)).await
     }
 
-    async fn acquire_part(&self, part: TreePart, progress: &Progress) -> anyhow::Result<()> {
+    async fn acquire_part(
+        &self,
+        part: TreePart,
+        progress: &Progress,
+        awaited_source: &AwaitedSource,
+    ) -> anyhow::Result<()> {
         while !self.host.content_cache.contains_hash(&part.content.hash) {
             let acquisition = self.start_entry(part.clone());
             progress.set_dependency(&acquisition.progress);
+            *awaited_source.lock() = acquisition.source;
             let result = acquisition.result.await;
+            *awaited_source.lock() = self.source.agent;
             if acquisition.source == self.source.agent {
                 result.map_err(anyhow::Error::msg)?;
             }

@@ -127,6 +127,50 @@ fn a_stalled_download_does_not_fail_that_from_another_host() {
     assert!(log.matches("nor host host-2 advanced").count() <= 1, "{log}");
 }
 
+#[test]
+fn a_tree_does_not_wait_for_the_stalled_download_of_a_shared_part() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (cluster, path) = start_cluster_with_file();
+    // A file of this size is a part by itself.
+    fs::write(&path, vec![1; 5 << 20]).unwrap();
+    cluster.start_match("one", &format!("{MEMBERS} --read / --env OPEN_PATH={}", path.display()));
+    wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
+    block_peer_links(&cluster, &["host-1"]);
+    let read_log = |host| {
+        fs::read_to_string(cluster.get_path(format!("cluster/hosts/{host}/agent.log"))).unwrap()
+    };
+    cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
+    wait_until(|| read_log("host-3").contains("nor host host-1 advanced"), TIMEOUT);
+
+    let options = "--primary-host host-2 --backup-host host-3 --read";
+    cluster.start_match("two", &format!("{options} {}", cluster.get_path("assets").display()));
+    let log = read_log("host-2") + &read_log("host-3");
+    assert!(!log.contains("nor host host-2 advanced for 5s"), "{log}");
+}
+
+#[test]
+fn a_spare_in_the_rack_of_a_member_is_listed_while_copies_to_the_third_rack_fail() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start_cluster("--hosts 9 --racks 3 --failure-timeout 2s");
+    let third_rack = ["host-3", "host-6", "host-9"];
+    let run_for_rack =
+        |verb| third_rack.map(|host| cluster.run_command(&format!("host {verb} {host}")));
+    run_for_rack("cordon");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    block_peer_links(&cluster, &third_rack);
+    run_for_rack("uncordon");
+    kill_hosts(&cluster, &["host-1"]);
+    let is_listed = || {
+        let details = cluster.get_match("one");
+        details["primary"] == "host-2" && details["spare"].is_string()
+    };
+    wait_until(is_listed, 2 * TIMEOUT);
+}
+
 #[tokio::test]
 async fn a_takeover_needs_no_capacity_beside_the_candidate_of_the_dead_primary() {
     if !enter_network_namespace() {
