@@ -16,6 +16,7 @@
 and a follower could open the entry before the check.
 
 **Still possible.** Damage that changes no metadata reaches the processes that run on that host, and those that start within 60 s of the last hash, like damage to their memory.
+Only a hash at each use shortens that time, which is the rejected fix, and damage after the hash would still pass. `a_new_replica_finds_recent_damage_that_keeps_the_status` is expected to fail.
 
 **Cost.** A host reads each entry that new replicas use once a minute. A repair can take 150 ms longer. A process whose entry is damaged gets no content unless the host has the original.
 

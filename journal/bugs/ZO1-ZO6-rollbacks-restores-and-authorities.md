@@ -15,6 +15,4 @@ The rollback steps also omitted that 0.2.0 rejects `second_spares`, and the pack
 **Tests.** `a_downgrade_to_the_first_release_keeps_the_stop_timeout_of_the_running_agent`, `a_shard_is_added_again_after_a_restore_of_shard_0_from_before_its_addition`,
 `a_client_trusts_each_authority_in_its_ca_certificate`, `bytes_that_release_0_2_0_appends_after_a_clean_exit_are_kept`, `an_agent_of_an_earlier_release_gets_only_files_that_it_can_read_again`.
 
-**Open: ZO4.** After a rollback to 0.1.0, a download of the output or the recording can be truncated without an error. That release reads only the first segment of a copy, and ignores the recorded length.
-Joining the segments at each exit was considered and not built: it would rewrite the retained recordings in every rolling restart, and a copy with a gap would still pass as whole.
-The manual says to download and remove the results first. `the_only_file_that_release_0_1_0_reads_has_all_output` is expected to fail.
+ZO4 and the rest of ZO5 have [their own entry](ZO4-ZO5-segments-after-a-rollback.md).

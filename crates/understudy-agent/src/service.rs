@@ -31,6 +31,9 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const HAND_OVER_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The time that an exit spends on joining the segments of stored results.
+const SEGMENT_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
 /// Fails if the agent cannot start, or if the drain is incomplete. Only a second signal ends it while
@@ -131,6 +134,7 @@ async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Durati
         sync_result = node.get_store().sync_all_results().await;
     }
     sync_result.context("cannot sync the results of matches")?;
+    node.get_store().join_all_segments(SEGMENT_JOIN_TIMEOUT).await;
     hand_over.context("results remain on this host, and are served again when its agent returns")
 }
 

@@ -6,16 +6,17 @@
 //! its entry, syncs it and removes the checksums. A segment without checksums is valid and never changes.
 //!
 //! Earlier releases append without checksums, so a clean exit removes those of each incomplete copy.
+//! After a crash they remain. Text beyond them is then kept if the host has not rebooted since.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-use super::RUN_NAME;
+use super::{BOOT_ID, RUN_NAME};
 
 const EXTENSION: &str = "sums";
 
@@ -82,6 +83,14 @@ pub(super) fn remove_empty_segment(path: &Path) {
     }
 }
 
+/// Removes the checksums that this run has written for the segment at `path`, if there are any.
+pub(super) fn remove_segment_checksums(path: &Path) -> io::Result<()> {
+    match fs::remove_file(get_checksum_path(path, &RUN_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// Removes the checksums that this run has written in `directory`, whose segments must be synced.
 pub(super) fn remove_own_checksums(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
@@ -93,13 +102,14 @@ pub(super) fn remove_own_checksums(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the length of the prefix of `data` that `checksums` confirm.
-fn find_valid_length(data: &File, checksums: File) -> io::Result<u64> {
+/// Returns the length of the prefix of `data` that `checksums` confirm. If `is_same_boot` and all of
+/// them match, that includes the rest unless it has a zero byte, which a detached disk can leave.
+fn find_valid_length(data: &File, checksums: File, is_same_boot: bool) -> io::Result<u64> {
     let (mut data, mut checksums) = (BufReader::new(data), BufReader::new(checksums));
     let (mut length, mut entry) = (0, Entry::default());
     loop {
         match checksums.read_exact(entry.as_flattened_mut()) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(length),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
             result => result?,
         }
         let end = u64::from_le_bytes(entry[0]);
@@ -107,6 +117,16 @@ fn find_valid_length(data: &File, checksums: File) -> io::Result<u64> {
             return Ok(length);
         }
         length = end;
+    }
+    let mut end = length;
+    loop {
+        let bytes = data.fill_buf()?;
+        if !is_same_boot || bytes.contains(&0) {
+            return Ok(length);
+        }
+        let byte_count @ 1.. = bytes.len() else { return Ok(end) };
+        data.consume(byte_count);
+        end += byte_count as u64;
     }
 }
 
@@ -131,8 +151,10 @@ pub(super) fn recover_segment(path: &Path, run_name: &str) -> io::Result<Option<
     }
     let data = File::open(path)?;
     let known_length = VALID_LENGTHS.lock().remove(&checksum_path);
-    let length =
-        known_length.map_or_else(|| find_valid_length(&data, checksums.try_clone()?), Ok)?;
+    let length = known_length.map_or_else(
+        || find_valid_length(&data, checksums.try_clone()?, run_name.ends_with(&*BOOT_ID)),
+        Ok,
+    )?;
     let stored_length = data.metadata()?.len();
     let remove_checksums = || {
         if length < stored_length {

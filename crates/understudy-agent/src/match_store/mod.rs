@@ -26,12 +26,20 @@ use understudy_supervisor::Progress;
 pub(crate) use self::archives::StoredFiles;
 use self::recent_ends::RecentEnds;
 pub(crate) use self::segments::Segments;
-use self::segments::{create_private_directory, write_segment};
+use self::segments::{create_private_directory, join_segments, write_segment};
 use self::unsaved_files::UnsavedFiles;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, wait_with_progress};
 
 /// Identifies this run of the agent in file names. Only this run can trust what it has not synced.
-static RUN_NAME: LazyLock<String> = LazyLock::new(|| format!("{:016x}", fastrand::u64(..)));
+static RUN_NAME: LazyLock<String> =
+    LazyLock::new(|| format!("{:016x}-{}", fastrand::u64(..), *BOOT_ID));
+
+/// Identifies the boot of the kernel, within which no write is lost. It is random if it cannot be read.
+static BOOT_ID: LazyLock<String> = LazyLock::new(|| {
+    let text = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|it| !it.is_empty());
+    let bytes = text.unwrap_or_else(|| fastrand::u64(..).to_le_bytes().into());
+    blake3::hash(&bytes).to_hex()[..16].to_owned()
+});
 
 /// The bound on queued writes: several seconds of 150 recorded matches. A shard drops a write beyond
 /// it, which leaves a gap in this copy of the file until it is fetched from another; a transfer waits.
@@ -62,6 +70,12 @@ struct Write {
 
 enum Job {
     Write(Write),
+    /// Joins the segments of each path until `deadline`, and then drops its sender. Only an exit queues it.
+    Join {
+        paths: Vec<PathBuf>,
+        deadline: Instant,
+        _done: oneshot::Sender<()>,
+    },
     /// Its sender is dropped once all earlier jobs are done.
     Barrier {
         _done: oneshot::Sender<()>,
@@ -113,6 +127,14 @@ pub(crate) struct MatchStore {
 fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>, state: &WriterState) {
     let mut has_failed = false;
     while let Some(job) = jobs.blocking_recv() {
+        if let Job::Join { paths, deadline, .. } = &job {
+            for path in paths {
+                if let Err(error) = join_segments(path, *deadline) {
+                    tracing::info!(path = %path.display(), %error, "cannot join the segments of a copy");
+                }
+                state.progress.record_advance();
+            }
+        }
         let Job::Write(Write { path, offset, bytes, reply, _permit }) = job else {
             state.is_stalled.store(false, Ordering::Relaxed);
             continue;

@@ -7,17 +7,25 @@
 
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use tempfile::NamedTempFile;
 
 use super::RUN_NAME;
-use super::checksums::{OpenSegment, parse_checksum_name, recover_segment, remove_empty_segment};
+use super::checksums::{
+    OpenSegment, parse_checksum_name, recover_segment, remove_empty_segment,
+    remove_segment_checksums,
+};
 
 /// The bound on the segments of one file. A write after a further gap fails. One that continues a segment
 /// of an earlier run succeeds, so that a repair can fill each gap.
 const MAX_SEGMENT_COUNT: usize = 256;
+
+const JOIN_PART_BYTES: u64 = 1 << 20;
 
 fn split_path(path: &Path) -> io::Result<(&Path, &str)> {
     let parts = path.parent().zip(path.file_name().and_then(|name| name.to_str()));
@@ -148,6 +156,44 @@ pub(super) fn write_segment(path: &Path, offset: u64, bytes: &[u8]) -> io::Resul
     Ok(segments.find_missing_offset(0) < start)
 }
 
+/// Replaces the segments of a copy without gaps by the file `path`, which is all that release 0.1.0 reads.
+/// It gives up at `deadline`. A crash at any point leaves a whole copy. Only the writer thread may call it.
+pub(super) fn join_segments(path: &Path, deadline: Instant) -> io::Result<()> {
+    let (directory, name) = split_path(path)?;
+    // Most copies have one segment, and a recovery would read all of it.
+    let is_later_segment =
+        |entry: fs::DirEntry| entry.path().extension().is_some_and(|it| it == name);
+    if Instant::now() >= deadline || !fs::read_dir(directory)?.flatten().any(is_later_segment) {
+        return Ok(());
+    }
+    let (segments, is_recovered) = Segments::recover_segments(path)?;
+    let end = segments.get_end();
+    if !is_recovered || segments.0.len() < 2 || segments.find_missing_offset(0) < end {
+        return Ok(());
+    }
+    let mut file = NamedTempFile::new_in(directory)?;
+    let mut offset = 0;
+    while offset < end {
+        if Instant::now() >= deadline {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let bytes = segments.read_bytes(path, offset..offset + JOIN_PART_BYTES)?;
+        file.write_all(&bytes)?;
+        offset += bytes.len() as u64;
+    }
+    file.as_file().sync_all()?;
+    // A later run would cut the joined file to the length in the checksums of the first segment.
+    File::open(path)?.sync_all()?;
+    remove_segment_checksums(path)?;
+    File::open(directory)?.sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()?;
+    segments.0.iter().filter(|range| range.start > 0).try_for_each(|range| {
+        let segment_path = get_segment_path(path, range.start)?;
+        fs::remove_file(&segment_path).and_then(|()| remove_segment_checksums(&segment_path))
+    })
+}
+
 /// Creates `path` and its missing ancestors, accessible to the owner only.
 pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
@@ -199,7 +245,7 @@ pub(super) mod tests {
         }
     }
 
-    fn read_prefix(path: &Path) -> Vec<u8> {
+    pub fn read_prefix(path: &Path) -> Vec<u8> {
         let (segments, mut bytes) = (Segments::list_segments(path).unwrap(), Vec::new());
         while (bytes.len() as u64) < segments.find_missing_offset(0) {
             bytes.extend(segments.read_bytes(path, bytes.len() as u64..u64::MAX).unwrap());

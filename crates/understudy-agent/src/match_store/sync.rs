@@ -3,16 +3,18 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
+use tokio::sync::oneshot;
+use understudy_core::replica::ArtifactKind;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
 
 use super::archive_files::finish_sync;
 use super::checksums::remove_own_checksums;
-use super::{EXPORT_PROBE_INTERVAL, MatchStore};
+use super::{EXPORT_PROBE_INTERVAL, Job, MatchStore};
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
 
 /// The longest wait for the sync of one file.
@@ -78,6 +80,21 @@ impl MatchStore {
         syncs.buffer_unordered(SYNC_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
 
+    /// Makes the copies readable for release 0.1.0, which may follow this run, as far as `timeout` allows.
+    pub async fn join_all_segments(&self, timeout: Duration) {
+        let join = async {
+            let (deadline, match_ids) = (Instant::now() + timeout, self.list_matches().await.ok()?);
+            // Output comes first, since it is far smaller than recordings.
+            let list_paths =
+                |kind| match_ids.iter().map(move |id| self.get_artifact_path(*id, kind));
+            let paths = ArtifactKind::ALL.into_iter().flat_map(list_paths).collect();
+            let (_done, end) = oneshot::channel();
+            self.queue_job(Job::Join { paths, deadline, _done });
+            end.await.ok()
+        };
+        let _ = tokio::time::timeout(timeout + FILE_TIMEOUT, join).await;
+    }
+
     /// Returns once the writes and the export of `match_id` that have been started so far are synced, or
     /// the disk has failed, or the sync has taken [`FILE_TIMEOUT`].
     pub async fn wait_for_disk(&self, match_id: MatchId) {
@@ -125,10 +142,10 @@ impl MatchStore {
 
 #[cfg(test)]
 mod tests {
-    use understudy_core::replica::ArtifactKind;
-
     use super::*;
-    use crate::match_store::segments::tests::simulate_restart;
+    use crate::match_store::segments::tests::{read_prefix, simulate_restart};
+    use crate::match_store::segments::{join_segments, write_segment};
+    use crate::match_store::{BOOT_ID, RUN_NAME};
 
     /// Stores `writes`, exits cleanly, and returns the path of the output.
     async fn run_agent(root: &Path, writes: &[(u64, &str)]) -> PathBuf {
@@ -138,6 +155,7 @@ mod tests {
             store.write_checked(path.clone(), offset, text.into()).await.unwrap();
         }
         store.sync_all_results().await.unwrap();
+        store.join_all_segments(Duration::from_secs(600)).await;
         simulate_restart(path.parent().unwrap());
         path
     }
@@ -151,10 +169,58 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "ZO4")]
     async fn the_only_file_that_release_0_1_0_reads_has_all_output() {
         let directory = tempfile::tempdir().unwrap();
         let path = run_agent(directory.path(), &[(3, "two"), (0, "one")]).await;
-        assert_eq!(fs::read(path).unwrap(), b"onetwo", "ZO4: the copy has several segments");
+        assert_eq!(fs::read(&path).unwrap(), b"onetwo", "ZO4: the copy has several segments");
+        run_agent(directory.path(), &[(6, "six")]).await;
+        assert_eq!(fs::read(&path).unwrap(), b"onetwosix");
+        assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_later_run_reads_all_of_a_copy_whether_or_not_its_join_has_timed_out() {
+        for timeout in [Duration::ZERO, Duration::from_secs(600)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("console");
+            write_segment(&path, 3, b"two").and(write_segment(&path, 0, b"onet")).unwrap();
+            join_segments(&path, Instant::now() + timeout).unwrap();
+            simulate_restart(directory.path());
+            assert_eq!(read_prefix(&path), b"onetwo");
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "ZO4")]
+    async fn release_0_1_0_takes_no_prefix_before_a_gap_for_all_output() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = run_agent(directory.path(), &[(0, "one"), (6, "six")]).await;
+        assert_eq!(fs::read(path.with_file_name("6.console")).unwrap(), b"six");
+        assert!(!path.exists(), "ZO4: that release serves the first segment without an error");
+    }
+
+    /// Returns what a later run reads after a crash, if the segment "one" has become `content`.
+    fn read_after_crash(content: &str, has_rebooted: bool) -> Vec<u8> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("console");
+        write_segment(&path, 0, b"one").unwrap();
+        let boot_id = if has_rebooted { "other" } else { &*BOOT_ID };
+        let get_path = |run_name: &str| path.with_extension(format!("{run_name}.sums"));
+        fs::rename(get_path(&RUN_NAME), get_path(&format!("earlier-{boot_id}"))).unwrap();
+        fs::write(&path, content).unwrap();
+        read_prefix(&path)
+    }
+
+    #[test]
+    fn text_that_release_0_2_0_appends_after_a_crash_of_the_agent_is_kept() {
+        assert_eq!(read_after_crash("onetwo", false), b"onetwo");
+        assert_eq!(read_after_crash("onetw\0", false), b"one");
+        assert_eq!(read_after_crash("ONEtwo", false), b"");
+    }
+
+    #[test]
+    #[should_panic(expected = "ZO5")]
+    fn bytes_that_release_0_2_0_appends_after_a_crash_of_the_host_are_kept() {
+        assert_eq!(read_after_crash("onetwo", true), b"onetwo", "ZO5: they have no checksums");
     }
 }

@@ -218,6 +218,24 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "YH7")]
+    fn a_new_replica_finds_recent_damage_that_keeps_the_status() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = Arc::new(ContentCache::open_directory(directory.path()).unwrap());
+        let hash = ContentHash(blake3::hash(b"gold=100").into());
+        let reference = ContentReference { hash, size: 8, path: b"/rules".to_vec() };
+        let mut writer = cache.begin_insert(&reference).unwrap();
+        writer.write_all(b"gold=100").unwrap();
+        writer.finish_insert().unwrap();
+        fs::write(cache.get_entry_path(&hash), "gold=900").unwrap();
+        let (verification, file) = cache.find_verification(&hash).unwrap();
+        *verification.lock_result() =
+            (EntryStatus::read_status(&file.unwrap()).unwrap(), Instant::now());
+        let result = cache.verify_content(&reference, MAX_VERIFICATION_AGE, &Progress::default());
+        assert!(!result.unwrap(), "YH7: the damaged entry counts as intact");
+    }
+
+    #[test]
     fn damage_that_keeps_the_status_is_found_after_the_maximum_age_and_by_a_whole_read() {
         let directory = tempfile::tempdir().unwrap();
         let cache = Arc::new(ContentCache::open_directory(directory.path()).unwrap());
