@@ -21,6 +21,9 @@ use super::error::ApiResult;
 const LOAD_PUBLICATION_TIME: Duration =
     LIVENESS_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
 
+/// The racks that a match needs to leave one and keep its members in different ones.
+const MIN_RACK_COUNT: usize = 3;
+
 /// The largest `memory_request_bytes` of the running matches on each pair of agents, given by `agent_id`.
 type MemberPairs = BTreeMap<[String; 2], u64>;
 
@@ -116,6 +119,14 @@ impl UpgradeGate {
             return Err("the matches of another release could not move off one more rack; \
                         restart no further host of that release until they have ended");
         }
+        if count_racks(hosts.iter()) >= MIN_RACK_COUNT
+            && classes.values().any(|hosts| lacks_racks(hosts))
+        {
+            return Err(
+                "the matches of another release could not move off one more rack and keep their \
+                        members in two racks; restart no further host of that release until they have ended",
+            );
+        }
         // An earlier load lacks the matches that the previous agent of this host has moved there.
         if !classes.is_empty() && self.started_at.elapsed() < LOAD_PUBLICATION_TIME {
             return Err("the hosts of another release have not published their load yet");
@@ -174,6 +185,17 @@ fn has_stranded_matches<'a>(
             || (members.iter().filter(|member| is_moving(member.host)))
                 .any(|member| !member.has_target(&targets, moving_bytes, is_moving(member.peer)))
     })
+}
+
+fn count_racks<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> usize {
+    hosts.map(|host| &host.rack).collect::<BTreeSet<_>>().len()
+}
+
+/// Returns whether the `hosts` of one class have a match, and are up in fewer than [`MIN_RACK_COUNT`] racks.
+fn lacks_racks(hosts: &[&HostInfo]) -> bool {
+    hosts.iter().any(|host| host.primary_count > 0 || host.backup_count > 0)
+        && count_racks(hosts.iter().copied().filter(|host| host.state == HostState::Up))
+            < MIN_RACK_COUNT
 }
 
 /// Returns whether the matches on `sources` fit on `targets`, which are some of them.
@@ -241,12 +263,23 @@ mod tests {
 
     #[test]
     fn needs_two_hosts_outside_every_rack() {
-        for racks in [&[1, 2, 3][..], &[1, 1, 2, 2], &[0, 0, 0]] {
+        for racks in [&[1, 2, 3][..], &[0, 0, 1, 1], &[0, 1, 2], &[0, 0, 0]] {
             assert!(!is_stranded(racks, |_| ()), "{racks:?}");
         }
         for racks in [&[1][..], &[1, 2], &[1, 1, 2], &[1, 1, 1], &[0, 0]] {
             assert!(is_stranded(racks, |_| ()), "{racks:?}");
         }
+    }
+
+    #[test]
+    fn needs_two_racks_outside_every_rack_in_a_fleet_of_three() {
+        assert!(is_stranded(&[1, 1, 2, 2], |_| ()));
+        let cordon_rack = |host: &mut HostInfo| {
+            if host.rack == "3" {
+                host.state = HostState::Cordoned;
+            }
+        };
+        assert!(is_stranded(&[1, 1, 2, 2, 3], cordon_rack));
     }
 
     #[test]
