@@ -7,6 +7,7 @@ mod recent_ends;
 mod segments;
 mod sync;
 mod unsaved_files;
+mod unwritten_bytes;
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::validate_name;
@@ -28,6 +29,7 @@ use self::recent_ends::RecentEnds;
 pub(crate) use self::segments::Segments;
 use self::segments::{create_private_directory, join_segments, write_segment};
 use self::unsaved_files::UnsavedFiles;
+use self::unwritten_bytes::UnwrittenBytes;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, wait_with_progress};
 
 /// Identifies this run of the agent in file names. Only this run can trust what it has not synced.
@@ -91,6 +93,8 @@ struct WriterState {
     is_stalled: AtomicBool,
     /// The files that have got a gap since the latest repair: at most three for each match.
     paths_with_gaps: Mutex<HashSet<PathBuf>>,
+    /// Never locked during I/O.
+    unwritten_bytes: Mutex<UnwrittenBytes>,
 }
 
 /// The part of the queue that belongs to one replica.
@@ -146,6 +150,12 @@ fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>, state: &WriterState) {
             tracing::error!(path = %path.display(), offset, %error, "cannot write; this copy of the file has a gap");
         }
         has_failed = result.is_err();
+        if !has_failed {
+            state.unwritten_bytes.lock().remove_range(&path, offset..offset + bytes.len() as u64);
+        } else if reply.is_none() {
+            // A write with a reply is from a repair, whose source still has the bytes.
+            state.unwritten_bytes.lock().insert_part(&path, offset, bytes);
+        }
         if !matches!(result, Ok(false)) {
             state.paths_with_gaps.lock().insert(path);
         }
@@ -242,6 +252,11 @@ impl MatchStore {
     /// Returns whether the disk has been found hung, so that nothing urgent should wait for it.
     pub fn is_stalled(&self) -> bool {
         self.writer.is_stalled.load(Ordering::Relaxed)
+    }
+
+    /// Returns the bytes of failed writes, which belong to the copies on this host too.
+    pub fn lock_unwritten_bytes(&self) -> MutexGuard<'_, UnwrittenBytes> {
+        self.writer.unwritten_bytes.lock()
     }
 
     /// Notes that the artifact at `path` lacks bytes that another host may have.

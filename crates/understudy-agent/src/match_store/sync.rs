@@ -122,6 +122,10 @@ impl MatchStore {
     /// Syncs the results of `match_id`, and notes that they need no repair.
     pub async fn mark_complete(&self, match_id: MatchId) -> anyhow::Result<()> {
         self.sync_results(match_id).await?;
+        for kind in ArtifactKind::ALL {
+            self.lock_unwritten_bytes()
+                .remove_range(&self.get_artifact_path(match_id, kind), 0..u64::MAX);
+        }
         let path = self.get_directory(match_id).join(COMPLETE_MARKER_NAME);
         run_file_operation(FILE_TIMEOUT, move |_| fs::write(path, [])).await
     }

@@ -1,4 +1,4 @@
-//! Final files that no disk has taken stay in their match process until one does.
+//! Final files and output that no disk has taken stay in memory until one does.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,10 @@ use understudy_protocol::records::MatchRecord;
 use understudy_testing::{expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
-use crate::results::{assert_final_files, break_directory, get_match_directory, kill_hosts};
+use crate::matches::assert_complete_output;
+use crate::results::{
+    MEMBER_OPTIONS, assert_final_files, break_directory, get_match_directory, kill_hosts,
+};
 use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster, is_process_alive};
 
@@ -27,15 +30,43 @@ fn read_log(cluster: &TestCluster) -> String {
     fs::read_to_string(cluster.get_path("cluster/hosts/host-1/agent.log")).unwrap()
 }
 
-/// Stops a match while the disks of both members hang, which they do until the returned file is removed.
-fn stop_with_hung_disks() -> (TestCluster, PathBuf) {
+/// Returns two hosts whose disks have a fault while the returned file exists. `variable` selects the fault.
+fn start_with_faulty_disks(variable: &str) -> (TestCluster, PathBuf) {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/hung_writes.c");
-    let [library, marker_path] = ["hung_writes.so", "hang"].map(|name| cluster.get_path(name));
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/faulty_writes.c");
+    let [library, marker_path] = ["faulty_writes.so", "fault"].map(|name| cluster.get_path(name));
     compile_source(&source, &["-shared", "-fPIC"], &library).unwrap();
     kill_hosts(&cluster, &["host-1", "host-2"]);
-    let variables = [("LD_PRELOAD", &library), ("HANG_MARKER_PATH", &marker_path)];
+    let variables = [("LD_PRELOAD", &library), (variable, &marker_path)];
     expect_success(cluster.create_up_command().envs(variables));
+    (cluster, marker_path)
+}
+
+#[test]
+fn output_that_no_disk_has_taken_outlasts_the_replacement_of_the_backup() {
+    let (cluster, marker_path) = start_with_faulty_disks("FULL_MARKER_PATH");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    fs::write(&marker_path, "").unwrap();
+    wait_until(|| read_log(&cluster).contains("this copy of the file has a gap"), TIMEOUT);
+    cluster.signal_process("host-2", Signal::KILL);
+    wait_until(|| cluster.get_match("one")["epoch"] != 1, TIMEOUT);
+    cluster.run_command("match stop one");
+    let output = cluster.run_command("match logs one");
+    assert_complete_output(&output);
+
+    fs::remove_file(marker_path).unwrap();
+    let path = get_match_directory(&cluster, "host-2").join("complete");
+    wait_until(|| path.exists(), TIMEOUT);
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    cluster.restart_dead_agents();
+    assert_eq!(cluster.run_command("match logs one"), output);
+    cluster.run_command("match recording one --output one.recording");
+    assert!(cluster.run_command("replay one.recording").contains(&output));
+}
+
+/// Stops a match while the disks of both members hang, which they do until the returned file is removed.
+fn stop_with_hung_disks() -> (TestCluster, PathBuf) {
+    let (cluster, marker_path) = start_with_faulty_disks("HANG_MARKER_PATH");
     cluster.start_match("one", MATCH_OPTIONS);
     fs::write(&marker_path, "").unwrap();
     cluster.run_command("match stop one --timeout 60s");

@@ -118,13 +118,30 @@ pub(super) async fn read_local_chunk(
     let read_chunk = async || {
         let (path, directory) =
             (store.get_artifact_path(id, request.kind), store.get_directory(id));
+        let end = known_length.unwrap_or(u64::MAX).min(offset.saturating_add(MAX_CHUNK_BYTES));
+        // Memory is read first, because a repair moves bytes from there to the disk.
+        let (unwritten_bytes, unwritten_offset, unwritten_end) = {
+            let buffer = store.lock_unwritten_bytes();
+            (
+                buffer.read_bytes(&path, offset..end),
+                buffer.find_stored_offset(&path, offset),
+                buffer.get_end(&path),
+            )
+        };
+        if let Some(length) = known_length.filter(|_| !unwritten_bytes.is_empty()) {
+            return Ok(Some(Chunk::new(unwritten_bytes.into(), length, offset)));
+        }
         let read = run_download_operation(move |_| {
             let segments = Segments::list_segments(&path)?;
-            let length = known_length.unwrap_or(segments.get_end());
-            let end = length.min(offset.saturating_add(MAX_CHUNK_BYTES));
-            let bytes = segments.read_bytes(&path, offset..end)?.into();
-            let stored_offset = segments.find_stored_offset(offset).unwrap_or(length).max(offset);
-            let has_copy = known_length.is_some() || directory.try_exists()?;
+            let length = known_length.unwrap_or(segments.get_end().max(unwritten_end));
+            let bytes = match unwritten_bytes.is_empty() {
+                true => segments.read_bytes(&path, offset..end)?.into(),
+                false => unwritten_bytes.into(),
+            };
+            let stored_offsets =
+                segments.find_stored_offset(offset).into_iter().chain(unwritten_offset);
+            let stored_offset = stored_offsets.min().unwrap_or(length).max(offset);
+            let has_copy = known_length.is_some() || unwritten_end > 0 || directory.try_exists()?;
             std::io::Result::Ok(has_copy.then_some(Chunk::new(bytes, length, stored_offset)))
         });
         read.await.map_err(|error| {

@@ -331,8 +331,9 @@ impl ApiState {
         let (store, mut lengths) = (self.node.get_store(), [0; 2]);
         anyhow::ensure!(!store.is_stalled(), "the disk is hung");
         for kind in ArtifactKind::ALL {
-            let segments = store.list_segments(store.get_artifact_path(id, kind)).await?;
-            lengths[kind as usize] = segments.get_end();
+            let path = store.get_artifact_path(id, kind);
+            let unwritten_end = store.lock_unwritten_bytes().get_end(&path);
+            lengths[kind as usize] = store.list_segments(path).await?.get_end().max(unwritten_end);
         }
         Ok(lengths)
     }

@@ -1,0 +1,35 @@
+// A preloaded library for writes to the results of a match. They block while $HANG_MARKER_PATH exists,
+// and fail with ENOSPC while $FULL_MARKER_PATH exists.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static bool has_fault(int descriptor, const char *variable) {
+    const char *marker_path = getenv(variable);
+    if (!marker_path || access(marker_path, F_OK) != 0) return false;
+    char link_path[64], path[4096] = "";
+    snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
+    return readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, "/state/matches/");
+}
+
+// Returns whether the write may proceed, and otherwise sets errno.
+static bool wait_for_disk(int descriptor) {
+    int original_errno = errno;
+    while (has_fault(descriptor, "HANG_MARKER_PATH")) usleep(20000);
+    bool is_full = has_fault(descriptor, "FULL_MARKER_PATH");
+    errno = is_full ? ENOSPC : original_errno;
+    return !is_full;
+}
+
+ssize_t write(int descriptor, const void *bytes, size_t length) {
+    return wait_for_disk(descriptor) ? syscall(SYS_write, descriptor, bytes, length) : -1;
+}
+
+ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
+    return wait_for_disk(descriptor) ? syscall(SYS_pwrite64, descriptor, bytes, length, offset) : -1;
+}
