@@ -14,5 +14,10 @@ off it, and replaces its first spare there. Separate racks still come first, sin
 
 **Cost.** Up to two copies for each match with a backup or a spare on the host, and one more scan of the liveness records by each agent that hears it.
 
-**Limit.** A primary on such a host is not moved. It cannot tell its fault from an outage of the arbiter, and its backup has no message that requests a hand-over.
-`isolated_primary_is_replaced_before_its_backup_fails` shows that, and is expected to fail.
+**Primaries.** The first fix left them, since a primary could not tell its fault from an outage of the arbiter. With the heartbeats of [ZL2](ZL2-host-without-one-shard.md) it can, and plans its own
+hand-over (`MoveReason::IsolatedPrimary`) after a random delay of up to 5 s. That also precedes the move of a backup that asks to leave, which the primary could never claim.
+`isolated_primary_is_replaced_before_its_backup_fails` and three more tests in `isolated_hosts.rs` fail without it.
+
+**Limit.** Detection takes 10 s. A failure of the other member before the move freezes the match, and a takeover in that time can name a spare on the isolated host.
+`match_survives_two_crashes_before_the_isolation_of_its_spare_is_detected` is expected to fail. The heartbeats have cut that time from 22 s. Much less would move matches after
+ordinary events: an agent pauses its probes for 2 s after an error, and learns of a new shard within 6 s.

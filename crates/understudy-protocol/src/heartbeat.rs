@@ -22,6 +22,17 @@ pub struct HostStatus {
     pub is_unusable: bool,
     /// Whether the players of several matches have recently failed to reach the host.
     pub is_unreachable_for_players: bool,
+    /// The shards of the arbiter that answer the host.
+    pub shard_access: ShardAccess,
+}
+
+/// Two sets of arbiter shards. Bit N of each stands for shard N.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAccess {
+    /// The shards that have not answered for several seconds, or that the host does not know.
+    pub lost_mask: u16,
+    /// The shards that have answered continuously for as long.
+    pub stable_mask: u16,
 }
 
 impl HostStatus {
@@ -34,6 +45,7 @@ impl HostStatus {
             is_draining,
             is_unusable: record.fault.is_some(),
             is_unreachable_for_players: false,
+            shard_access: ShardAccess::default(),
         }
     }
 }

@@ -138,6 +138,10 @@ impl ArbiterClient {
         &mut self.shards[queue.shard].queues[queue.kind as usize]
     }
 
+    pub fn get_shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
     /// Returns whether `shard` has answered within `EVIDENCE_LIFETIME`.
     pub fn is_answering(&self, now: Time, shard: usize) -> bool {
         let (answered_at, _) = self.shards[shard].latency_sample;

@@ -73,8 +73,9 @@ impl Environment for SlotEnvironment<'_> {
         self.agent.is_draining(agent)
     }
 
-    fn is_isolated(&self, agent: AgentId) -> bool {
-        self.agent.placement.list_isolated_agents().any(|isolated| isolated == agent)
+    fn is_isolated(&self, agent: AgentId, arbiter_shard: u8) -> bool {
+        (self.agent.placement.list_isolated_agents())
+            .any(|(isolated, mask)| isolated == agent && (mask >> arbiter_shard) & 1 != 0)
     }
 
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {

@@ -263,6 +263,11 @@ impl World {
             return self.join_cluster(host);
         }
         let host_time = agent.synchronize_placement(now);
+        let arbiter = &agent.arbiter;
+        agent.detector.sample_shards(host_time, |shard| {
+            usize::from(shard) < arbiter.get_shard_count()
+                && arbiter.is_answering(now, shard.into())
+        });
         agent.pool.remove_expired(host_time, now < agent.cordoned_until);
         agent.is_load_stale = true;
         let mut calls = Vec::new();

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use understudy_arbiter::{Arbiter, ArbiterError};
+use understudy_arbiter::{Arbiter, ArbiterError, MAX_SHARD_COUNT};
 use understudy_core::detector::{Detector, PeerHealth};
 use understudy_core::placement::{
     CpuShortage, HostSummary, MovableMember, Placement, PlacementRequest, RebalanceAdvice,
@@ -133,8 +133,8 @@ impl Membership {
         follower.join_cluster().await?;
         work.tasks.spawn(follower.follow_host_list());
         work.tasks.spawn(registry::renew_liveness(shared.clone(), arbiter.clone()));
-        work.tasks.spawn(registry::publish_record_changes(shared.clone(), arbiter));
-        work.tasks.spawn(maintain_partners(shared));
+        work.tasks.spawn(registry::publish_record_changes(shared.clone(), arbiter.clone()));
+        work.tasks.spawn(maintain_partners(shared, arbiter));
         Ok(Self { work: Arc::new(work) })
     }
 
@@ -236,9 +236,9 @@ impl Membership {
         })
     }
 
-    /// Returns whether `agent` is monitored and runs, but has lost its path to the arbiter.
-    pub fn is_isolated(&self, agent: AgentId) -> bool {
-        self.work.shared.isolated_agents.lock().contains(&agent)
+    /// Returns the arbiter shards to which `agent` has lost its path, if it is this host or a monitored one that runs.
+    pub fn get_lost_shard_mask(&self, agent: AgentId) -> u16 {
+        self.work.shared.isolated_agents.lock().get(&agent).copied().unwrap_or(0)
     }
 
     /// Returns when this agent finds that it was removed, or that another has taken its name.
@@ -352,9 +352,11 @@ impl Membership {
     }
 }
 
-async fn maintain_partners(shared: Arc<Shared>) {
+async fn maintain_partners(shared: Arc<Shared>, arbiter: Arbiter) {
+    const { assert!(MAX_SHARD_COUNT <= u16::BITS as usize, "a shard mask has 16 bits") };
     loop {
         for _ in 0..PASSES_PER_LINK_MAINTENANCE {
+            shared.lock_detector().sample_shards(read_host_time(), |it| arbiter.is_answering(it));
             let isolated_agents = shared.lock_placement().list_isolated_agents().collect();
             *shared.isolated_agents.lock() = isolated_agents;
             tokio::time::sleep(PARTNER_MAINTENANCE_INTERVAL).await;

@@ -30,7 +30,7 @@ pub(super) struct Shared {
     /// The current faults of this host. Locked before `detector`.
     pub faults: parking_lot::Mutex<BTreeMap<FaultSource, String>>,
     /// A copy of `Placement::list_isolated_agents`, which shards read without waiting for `placement`.
-    pub isolated_agents: parking_lot::Mutex<Vec<AgentId>>,
+    pub isolated_agents: parking_lot::Mutex<BTreeMap<AgentId, u16>>,
     pub link_pool: LinkPool,
     /// Requests a write of the host record.
     pub record_changed: Notify,

@@ -58,7 +58,7 @@ pub(super) struct HostStateCache(RefCell<HashMap<AgentId, HostState>>);
 struct HostState {
     health: PeerHealth,
     is_draining: bool,
-    is_isolated: bool,
+    lost_shard_mask: u16,
 }
 
 impl HostStateCache {
@@ -70,7 +70,7 @@ impl HostStateCache {
         *self.0.borrow_mut().entry(agent).or_insert_with(|| HostState {
             health: membership.get_health(agent),
             is_draining: membership.is_draining(agent),
-            is_isolated: membership.is_isolated(agent),
+            lost_shard_mask: membership.get_lost_shard_mask(agent),
         })
     }
 }
@@ -129,8 +129,9 @@ impl Environment for ShardEnvironment<'_> {
         self.host_states.get_state(&self.host.membership, agent).is_draining
     }
 
-    fn is_isolated(&self, agent: AgentId) -> bool {
-        self.host_states.get_state(&self.host.membership, agent).is_isolated
+    fn is_isolated(&self, agent: AgentId, arbiter_shard: u8) -> bool {
+        let mask = self.host_states.get_state(&self.host.membership, agent).lost_shard_mask;
+        mask.unbounded_shr(arbiter_shard.into()) & 1 != 0
     }
 
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {

@@ -10,6 +10,7 @@ mod local_health;
 mod pause_history;
 mod peer;
 mod player_reports;
+mod shard_monitor;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -27,6 +28,7 @@ use self::local_health::{ActiveClock, LocalHealth};
 use self::pause_history::{PauseHistory, can_afford_waiting};
 use self::peer::Peer;
 use self::player_reports::PlayerReports;
+use self::shard_monitor::ShardMonitor;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -72,6 +74,7 @@ pub struct Detector {
     local_health: LocalHealth,
     pause_history: PauseHistory,
     player_reports: PlayerReports,
+    shard_monitor: ShardMonitor,
     /// The reports for the next call of `handle_timeout`: one for each takeover since the previous call.
     unsent_player_reports: Vec<(AgentId, PlayerReport)>,
     peers: BTreeMap<AgentId, Peer>,
@@ -101,6 +104,7 @@ impl Detector {
             local_health: LocalHealth::default(),
             pause_history: PauseHistory::default(),
             player_reports: PlayerReports::default(),
+            shard_monitor: ShardMonitor::default(),
             unsent_player_reports: Vec::new(),
             peers: BTreeMap::new(),
             partners: BTreeSet::new(),
@@ -116,6 +120,11 @@ impl Detector {
     /// Sets the load that heartbeats announce.
     pub fn set_load(&mut self, load: HostLoad) {
         self.local_load = load;
+    }
+
+    /// Records which shards of the arbiter answer, for heartbeats to announce. The driver calls it several times a second.
+    pub fn sample_shards(&mut self, now: HostTime, is_answering: impl Fn(u8) -> bool) {
+        self.shard_monitor.record_sample(now, is_answering);
     }
 
     /// Sets the cordon state that heartbeats announce. An uncordon also ends a drain.
@@ -144,6 +153,7 @@ impl Detector {
     pub fn get_local_status(&self) -> HostStatus {
         HostStatus {
             is_unreachable_for_players: self.player_reports.is_penalized(self.polled_at),
+            shard_access: self.shard_monitor.get_access(),
             ..HostStatus::new(&self.local_record, self.local_load)
         }
     }

@@ -26,7 +26,7 @@ pub enum Purpose {
     /// A host of another cell is only a delegate, which calls [`Placement::choose_cell_primary`].
     Primary,
     /// The backup of a new match on this host. It is never on a cordoned host, and is in another
-    /// rack whenever one has a live host that is neither cordoned nor excluded.
+    /// rack whenever one has a live host that accepts links, and is neither cordoned nor excluded.
     FirstBackup,
     /// The same for a migration, which uses a cordoned host if no other has room. The rack of the
     /// member that stays is in `avoid_racks`, since this host may be the one that leaves.
@@ -68,7 +68,9 @@ impl Purpose {
                 Self::ThirdRackSpare => !host.is_cordoned() && host.is_connected(),
                 Self::InPlaceBackup(agent) => host.record.identity.agent == agent,
                 Self::PromotedSpare(agent) => {
-                    host.record.identity.agent == agent && !host.is_cordoned() && !host.is_isolated
+                    host.record.identity.agent == agent
+                        && !host.is_cordoned()
+                        && !host.lacks_arbiter()
                 }
                 Self::MigratedBackup | Self::Spare => !host.is_draining(),
                 Self::SecondSpare => {
@@ -256,7 +258,7 @@ impl Placement {
         let is_planned = matches!(purpose, Purpose::FirstBackup | Purpose::MigratedBackup);
         let is_separate = |(host, _): &(&Host, _)| !self.shares_member_rack(host, request);
         if matches!(purpose, Purpose::SeparatedBackup | Purpose::ThirdRackSpare)
-            || (is_planned && hosts.iter().any(is_separate))
+            || (is_planned && hosts.iter().any(|it| is_separate(it) && !it.0.has_failing_link))
         {
             hosts.retain(is_separate);
         }
@@ -289,7 +291,7 @@ impl Placement {
             must_evict,
             host.is_draining(),
             self.shares_member_rack(host, request),
-            host.is_isolated,
+            host.lacks_arbiter(),
             host.is_cordoned(),
         ]
     }

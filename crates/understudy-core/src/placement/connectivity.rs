@@ -8,6 +8,7 @@ use understudy_protocol::time::HostTime;
 
 use super::host::Host;
 use super::{EXPIRY_CONFIRMATION_DELAY, Placement};
+use crate::detector::PeerHealth;
 
 fn is_isolation_confirmed(host: &Host, scanned_at: HostTime) -> bool {
     host.isolation_suspected_at.is_some_and(|time| scanned_at - time > EXPIRY_CONFIRMATION_DELAY)
@@ -40,20 +41,50 @@ impl Placement {
         }
     }
 
-    /// Returns the watched agents that run, but whose liveness record was missing in scans that are
-    /// further apart than its renewal takes.
-    pub fn list_isolated_agents(&self) -> impl Iterator<Item = AgentId> {
-        let hosts = self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent));
-        hosts.filter(|host| is_isolation_confirmed(host, self.scanned_at)).map(Host::get_agent)
+    /// Marks the watched hosts, and this one, that have lost a shard which answers another of them.
+    pub(super) fn update_lost_shards(&mut self) {
+        let accesses = self.observed_agents.iter().filter_map(|&agent| {
+            let report =
+                self.hosts.get(&agent)?.report.filter(|it| it.health != PeerHealth::Failed)?;
+            Some((agent, report.status?.shard_access))
+        });
+        let (host_count, stable_mask) = (accesses.clone())
+            .fold((0, 0), |(count, mask), (_, access)| (count + 1, mask | access.stable_mask));
+        let losses: Vec<_> = accesses
+            .map(|(agent, access)| (agent, access.lost_mask & stable_mask))
+            .filter(|&(_, mask)| mask != 0)
+            .collect();
+        // Such hosts still serve the other shards, whose matches would overload a minority.
+        let is_avoided = losses.len() * 2 <= host_count;
+        for (agent, mask) in losses {
+            let Some(host) = self.hosts.get_mut(&agent) else { continue };
+            (host.lost_shard_mask, host.is_avoided_for_shards) = (mask, is_avoided);
+        }
     }
 
-    /// Replaces the set of `agents` to which this host cannot open a link. It is ignored if it has
-    /// every partner that is heard, since the fault is then probably on this host.
+    /// Returns this agent and the watched ones if they run but cannot claim an epoch, each with the mask of
+    /// the shards concerned. That is all shards if its liveness record was missing in scans that are further
+    /// apart than its renewal takes.
+    pub fn list_isolated_agents(&self) -> impl Iterator<Item = (AgentId, u16)> {
+        let hosts = self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent));
+        hosts
+            .map(|host| match is_isolation_confirmed(host, self.scanned_at) {
+                true => (host.get_agent(), u16::MAX),
+                false => (host.get_agent(), host.lost_shard_mask),
+            })
+            .filter(|&(_, mask)| mask != 0)
+    }
+
+    /// Replaces the set of `agents` to which this host cannot open a link. If it has every partner
+    /// that is heard, the fault is probably on this host, which is then marked instead.
     pub fn set_failing_links(&mut self, agents: &[AgentId]) {
         let has_working_link = (self.list_partner_hosts())
             .any(|host| host.is_heard() && !agents.contains(&host.get_agent()));
         for (agent, host) in &mut self.hosts {
-            host.has_failing_link = has_working_link && agents.contains(agent);
+            host.has_failing_link = match has_working_link {
+                true => agents.contains(agent),
+                false => *agent == self.local_agent && !agents.is_empty(),
+            };
         }
     }
 }

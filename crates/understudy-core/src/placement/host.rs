@@ -60,7 +60,12 @@ pub(super) struct Host {
     pub(super) isolation_suspected_at: Option<HostTime>,
     /// Whether it runs but cannot reach the arbiter, so that it can neither start a match nor claim an epoch.
     pub(super) is_isolated: bool,
+    /// The shards of the arbiter that answer other hosts, but not this one according to its heartbeats.
+    pub(super) lost_shard_mask: u16,
+    /// Whether `lost_shard_mask` makes it a last resort.
+    pub(super) is_avoided_for_shards: bool,
     /// Whether its heartbeats arrive but links to it fail, so that it can receive no transfer from this host.
+    /// For this host, whether all its links fail.
     pub(super) has_failing_link: bool,
     /// The verdict of the detector, if the host is watched.
     pub(super) report: Option<PeerReport>,
@@ -125,6 +130,8 @@ impl Host {
             liveness_missing_since: None,
             isolation_suspected_at: None,
             is_isolated: false,
+            lost_shard_mask: 0,
+            is_avoided_for_shards: false,
             has_failing_link: false,
             report: None,
             avoided_until,
@@ -267,9 +274,14 @@ impl Host {
         self.get_status().is_unusable
     }
 
+    /// Returns whether the host is a last resort, since it cannot reach some shard of the arbiter.
+    pub(super) fn lacks_arbiter(&self) -> bool {
+        self.is_isolated || self.is_avoided_for_shards
+    }
+
     /// Returns whether the host reaches the arbiter and accepts links, as far as this agent knows.
     pub(super) fn is_connected(&self) -> bool {
-        !self.is_isolated && !self.has_failing_link
+        !self.lacks_arbiter() && !self.has_failing_link
     }
 
     /// Returns whether the host should be chosen only when there is no other.

@@ -266,8 +266,9 @@ impl Placement {
     ) {
         let mut previous_reports = BTreeMap::new();
         for agent in self.observed_agents.drain(..) {
-            let report = self.hosts.get_mut(&agent).and_then(|host| host.report.take());
-            previous_reports.extend(report.map(|report| (agent, report)));
+            let Some(host) = self.hosts.get_mut(&agent) else { continue };
+            (host.lost_shard_mask, host.is_avoided_for_shards) = (0, false);
+            previous_reports.extend(host.report.take().map(|report| (agent, report)));
         }
         let local_report = PeerReport {
             health: PeerHealth::Alive,
@@ -309,6 +310,7 @@ impl Placement {
         for agent in &self.observed_agents {
             self.hosts.entry(*agent).and_modify(|host| host.update_cpu_estimates(now, mean_cost));
         }
+        self.update_lost_shards();
     }
 
     /// Returns whether a scan missed the liveness record of `agent` so long ago that a running agent

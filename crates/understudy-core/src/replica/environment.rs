@@ -37,8 +37,9 @@ pub trait Environment: PacketSink {
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool;
     /// Returns whether the host is being emptied, so that its spares must move.
     fn is_draining(&self, agent: AgentId) -> bool;
-    /// Returns whether `agent` is in `Placement::list_isolated_agents`, so that it cannot claim an epoch.
-    fn is_isolated(&self, agent: AgentId) -> bool;
+    /// Returns whether `agent` is in `Placement::list_isolated_agents` with `arbiter_shard`, so that it
+    /// cannot claim an epoch there.
+    fn is_isolated(&self, agent: AgentId, arbiter_shard: u8) -> bool;
     /// Returns whether the arbiter of the match has just answered this host with a quorum.
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool;
     /// Returns a host for a new backup or spare.

@@ -61,7 +61,8 @@ impl Replica {
                     .primary
                     .get_replacement_request(context)
                     .is_some_and(|it| !it.is_lagging && (spare.is_none() || it.spare == spare))
-                    && self.migration_request.is_none();
+                    && (self.migration_request.is_none()
+                        || self.is_host_isolated(context.environment, &state.primary.member.host));
                 (&state.primary, ReconfigurationCause::PrimaryLost, is_due)
             }
             RoleState::Spare(_) => return None,

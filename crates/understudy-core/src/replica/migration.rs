@@ -39,6 +39,8 @@ enum MoveReason {
     SharedRack,
     /// The host of the backup cannot reach the arbiter, so the backup could not take over.
     IsolatedBackup,
+    /// The host of the primary cannot reach the arbiter, so the primary could not replace its backup.
+    IsolatedPrimary,
 }
 
 /// The move that a primary prepares.
@@ -58,6 +60,7 @@ impl MigrationPlan {
     pub fn get_leaving_role(&self) -> Role {
         match self.reason {
             MoveReason::Request(role) => role,
+            MoveReason::IsolatedPrimary => Role::Primary,
             MoveReason::MemoryDrift
             | MoveReason::CopiedDamage(_)
             | MoveReason::SharedRack
@@ -68,9 +71,10 @@ impl MigrationPlan {
     pub fn get_cause(&self) -> ReconfigurationCause {
         match self.reason {
             MoveReason::MemoryDrift | MoveReason::CopiedDamage(_) => ReconfigurationCause::Drift,
-            MoveReason::Request(_) | MoveReason::SharedRack | MoveReason::IsolatedBackup => {
-                ReconfigurationCause::Migration
-            }
+            MoveReason::Request(_)
+            | MoveReason::SharedRack
+            | MoveReason::IsolatedBackup
+            | MoveReason::IsolatedPrimary => ReconfigurationCause::Migration,
         }
     }
 
@@ -117,19 +121,21 @@ impl Replica {
             if !state.is_backup_host_named && state.backup.member.host.rack == self.identity.host.rack)
     }
 
-    /// Returns whether the host of the backup cannot reach the arbiter. A backup that a command has put
-    /// there stays, unless it must take over.
-    fn should_replace_isolated_backup(&self, environment: &impl Environment) -> bool {
-        matches!(&self.role, RoleState::Primary(state)
-            if (!state.is_backup_host_named || self.migration_request.is_some())
-                && environment.is_isolated(state.backup.member.host.agent))
+    /// Returns whether `host` cannot reach the arbiter shard of this match, although others can.
+    pub(super) fn is_host_isolated(
+        &self,
+        environment: &impl Environment,
+        host: &HostIdentity,
+    ) -> bool {
+        environment.is_isolated(host.agent, self.descriptor.arbiter_shard)
     }
 
     /// Marks a first spare on an isolated host as temporary, if a third rack has a successor or room
     /// for one. A failover would otherwise make it a backup that cannot take over.
     fn demote_isolated_spare<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let RoleState::Primary(state) = &self.role else { return };
-        let is_isolated = |spare: &Spare| context.environment.is_isolated(spare.host.agent);
+        let shard = self.descriptor.arbiter_shard;
+        let is_isolated = |spare: &Spare| context.environment.is_isolated(spare.host.agent, shard);
         let is_due = self.arbiter.isolated_spare_checked_at.is_none_or(|time| {
             time < self.epoch_started_at || context.now >= time + RACK_SEARCH_INTERVAL
         });
@@ -151,23 +157,31 @@ impl Replica {
             has_successor || context.environment.choose_host(&request).is_some();
     }
 
-    /// Follows the requests of both members. If both ask to leave, the backup leaves first.
+    /// Follows the requests of both members. If both ask to leave, the backup leaves first, unless
+    /// only that one can claim an epoch.
     pub(super) fn plan_migration<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         self.demote_isolated_spare(context);
         let RoleState::Primary(state) = &self.role else { return };
         let is_running = self.execution.metadata.status.exit_status.is_none();
+        let [is_primary_isolated, is_backup_isolated] = [&self.identity, &state.backup.member]
+            .map(|member| is_running && self.is_host_isolated(context.environment, &member.host));
+        let needs_hand_over = is_primary_isolated && !is_backup_isolated;
         let next_move = if is_running
             && let Some(SpareDispute::Confirmed(agent)) = self.find_spare_dispute()
         {
             Some((MoveReason::CopiedDamage(agent), None))
-        } else if let Some(request) = state.backup.get_replacement_request(context) {
+        } else if !needs_hand_over
+            && let Some(request) = state.backup.get_replacement_request(context)
+        {
             Some((MoveReason::Request(Role::Backup), request.target_host.as_deref()))
         } else if is_running && self.should_replace_drifted_backup(context.now) {
             Some((MoveReason::MemoryDrift, None))
-        } else if is_running && self.should_replace_isolated_backup(context.environment) {
+        } else if is_backup_isolated && !is_primary_isolated {
             Some((MoveReason::IsolatedBackup, None))
         } else if let Some(request) = &self.migration_request {
             Some((MoveReason::Request(Role::Primary), request.target_host.as_deref()))
+        } else if needs_hand_over {
+            Some((MoveReason::IsolatedPrimary, None))
         } else {
             (is_running && self.should_separate_racks()).then_some((MoveReason::SharedRack, None))
         };
@@ -177,7 +191,13 @@ impl Replica {
                 reason,
                 named_host: name.map(str::to_owned),
                 target: None,
-                next_choice_at: context.now,
+                next_choice_at: match reason {
+                    // All primaries of a host find its isolation at once.
+                    MoveReason::IsolatedPrimary => {
+                        context.now + RACK_SEARCH_INTERVAL.mul_f32(self.random.f32())
+                    }
+                    _ => context.now,
+                },
                 start_step: (self.migration_request.as_ref())
                     .filter(|_| reason == MoveReason::Request(Role::Primary))
                     .map_or(self.execution.submitted_step, |request| request.step),
@@ -204,7 +224,10 @@ impl Replica {
             };
             plan.target.take_if(|host| !self.is_migration_target(context, reason, host));
             // The search for another rack may have begun long ago.
-            if matches!(reason, MoveReason::SharedRack | MoveReason::IsolatedBackup) {
+            if matches!(
+                reason,
+                MoveReason::SharedRack | MoveReason::IsolatedBackup | MoveReason::IsolatedPrimary
+            ) {
                 plan.start_step = self.execution.submitted_step;
             }
         }
@@ -230,9 +253,16 @@ impl Replica {
             MoveReason::SharedRack => !is_in_own_rack(host),
             MoveReason::IsolatedBackup => {
                 !is_reserved
-                    && !context.environment.is_isolated(host.agent)
+                    && !self.is_host_isolated(context.environment, host)
                     && (!is_in_own_rack(host)
                         || self.get_peer().is_some_and(|it| is_in_own_rack(&it.host)))
+            }
+            MoveReason::IsolatedPrimary => {
+                !self.is_host_isolated(context.environment, host)
+                    && self.get_peer().is_some_and(|backup| {
+                        backup.host.name != host.name
+                            && (backup.host.rack != host.rack || is_in_own_rack(&backup.host))
+                    })
             }
         };
         // If the backup failed meanwhile, a spare on this host would put both members here.
@@ -282,7 +312,10 @@ impl Replica {
         if !context.is_due(plan.next_choice_at) {
             return None;
         }
-        plan.next_choice_at = context.now + SPARE_REPLACEMENT_DELAY;
+        plan.next_choice_at = match plan.reason {
+            MoveReason::IsolatedPrimary => context.now + RACK_SEARCH_INTERVAL,
+            _ => context.now + SPARE_REPLACEMENT_DELAY,
+        };
         context.wake_at(plan.next_choice_at);
         if let Some(name) = &plan.named_host {
             return context.environment.find_host(name);

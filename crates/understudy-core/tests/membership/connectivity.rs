@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::Purpose;
+use understudy_protocol::heartbeat::ShardAccess;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLiveness, HostLoad};
 
@@ -58,16 +59,56 @@ fn no_host_is_isolated_while_the_local_liveness_record_is_missing() {
 }
 
 #[test]
+fn a_host_is_isolated_from_an_added_shard_only_if_that_answers_another_host() {
+    let mut fleet = Fleet::new(create_records(5, 5), 1);
+    // The hosts without shard 1, those that count as isolated from it, and those that get primaries.
+    for (partitioned_hosts, isolated_hosts, expected_primaries) in [
+        (0..1, 0..1, 1..5),
+        (3..5, 3..5, 0..3),
+        (1..5, 1..5, 0..5),
+        (0..5, 0..0, 0..5),
+        (0..0, 0..0, 0..5),
+    ] {
+        fleet.shard_accesses.fill(ShardAccess { lost_mask: !0b11, stable_mask: 0b11 });
+        fleet.shard_accesses[partitioned_hosts].fill(ShardAccess { lost_mask: !1, stable_mask: 1 });
+        scan_liveness(&mut fleet, &[0, 1, 2, 3, 4]);
+        assert_eq!(
+            Vec::from_iter(fleet.placements[0].list_isolated_agents()),
+            Vec::from_iter(isolated_hosts.map(|host| (AgentId(host), 0b10)))
+        );
+        assert_eq!(
+            list_choices(&mut fleet, Purpose::Primary, &[]),
+            Vec::from_iter(expected_primaries)
+        );
+    }
+}
+
+#[test]
 fn hosts_with_failing_links_are_the_last_resort_unless_all_links_fail() {
     let mut fleet = Fleet::new(create_records(5, 5), 1);
     fleet.exchange_heartbeats(Duration::from_secs(5));
-    for (failing_hosts, expected) in
-        [(2..5, &[0, 1][..]), (1..5, &[0, 1, 2, 3, 4]), (0..0, &[0, 1, 2, 3, 4])]
-    {
+    for (failing_hosts, expected_primaries, expected_followers) in [
+        (2..5, &[0, 1][..], &[1][..]),
+        (1..5, &[1, 2, 3, 4], &[1, 2, 3, 4]),
+        (0..0, &[0, 1, 2, 3, 4], &[1, 2, 3, 4]),
+    ] {
         fleet.placements[0].set_failing_links(&Vec::from_iter(failing_hosts.map(AgentId)));
-        assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), expected);
+        assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), expected_primaries);
         for purpose in [Purpose::FirstBackup, Purpose::Backup, Purpose::Spare] {
-            assert_eq!(list_choices(&mut fleet, purpose, &[0]), expected[1..]);
+            assert_eq!(list_choices(&mut fleet, purpose, &[0]), expected_followers);
+        }
+    }
+}
+
+#[test]
+fn a_planned_backup_shares_a_rack_if_no_other_rack_accepts_a_link() {
+    let mut fleet = Fleet::new(create_records(5, 2), 1);
+    fleet.exchange_heartbeats(Duration::from_secs(5));
+    for (failing_hosts, expected) in [(vec![1], &[3][..]), (vec![1, 3], &[2, 4])] {
+        fleet.placements[0]
+            .set_failing_links(&Vec::from_iter(failing_hosts.into_iter().map(AgentId)));
+        for purpose in [Purpose::FirstBackup, Purpose::MigratedBackup] {
+            assert_eq!(list_choices(&mut fleet, purpose, &[0]), expected);
         }
     }
 }

@@ -7,7 +7,7 @@ use understudy_core::detector::{PeerHealth, PeerReport};
 use understudy_core::placement::{
     CpuCost, MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice, ReplicaCpu,
 };
-use understudy_protocol::heartbeat::HostStatus;
+use understudy_protocol::heartbeat::{HostStatus, ShardAccess};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{CpuLoad, HostLiveness, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
@@ -40,6 +40,8 @@ pub struct Fleet {
     pub unstable_hosts: Vec<usize>,
     /// The hosts that announce that players cannot reach them.
     pub reported_hosts: Vec<usize>,
+    /// The access to the arbiter that each host announces.
+    pub shard_accesses: Vec<ShardAccess>,
     /// The CPU of each host without matches. By default the hosts report none.
     pub idle_cpu: Vec<CpuLoad>,
     /// The transfers that host 1 reports to be receiving.
@@ -64,6 +66,7 @@ impl Fleet {
             incoming_transfer_count: 0,
             unstable_hosts: Vec::new(),
             reported_hosts: Vec::new(),
+            shard_accesses: vec![ShardAccess::default(); records.len()],
             idle_cpu: vec![CpuLoad::default(); records.len()],
             now: HostTime(0),
             records,
@@ -116,6 +119,7 @@ impl Fleet {
         let loads = self.compute_loads();
         let get_status = |host: usize| HostStatus {
             is_unreachable_for_players: self.reported_hosts.contains(&host),
+            shard_access: self.shard_accesses[host],
             ..HostStatus::new(&self.records[host], loads[host])
         };
         for (host, placement) in self.placements.iter_mut().enumerate() {

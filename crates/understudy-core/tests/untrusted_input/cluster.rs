@@ -105,7 +105,7 @@ impl Environment for Effects {
         false
     }
 
-    fn is_isolated(&self, _: AgentId) -> bool {
+    fn is_isolated(&self, _: AgentId, _: u8) -> bool {
         false
     }
 

@@ -63,11 +63,80 @@ fn isolated_backup_stays_if_there_is_no_other_host() {
 }
 
 #[test]
-#[should_panic(expected = "the match is frozen until the primary reaches the arbiter")]
 fn isolated_primary_is_replaced_before_its_backup_fails() {
     let faults = [plan_arbiter_partition(Primary), plan_fault(35_000, Backup, Fault::Crash, 0)];
     assert!(
         run_faults(5, &faults).iter().all(|outcome| outcome.longest_gap < 3_000 * MILLISECOND),
         "the match is frozen until the primary reaches the arbiter"
     );
+}
+
+#[test]
+fn isolated_primary_hands_over_once() {
+    check_recovery(&[plan_arbiter_partition(Primary)], [1..=1, 1..=1]);
+}
+
+#[test]
+fn replaced_isolated_primary_does_not_block_a_repair_on_three_hosts() {
+    for target in [Primary, Backup] {
+        let faults = [plan_arbiter_partition(Primary), plan_fault(35_000, target, Fault::Crash, 0)];
+        assert_freeze(&run_faults(3, &faults), 3_000);
+    }
+}
+
+#[test]
+fn isolated_primary_stays_if_no_member_can_claim_or_there_is_no_other_host() {
+    let faults = [Primary, Backup].map(plan_arbiter_partition);
+    for outcomes in [run_faults(2, &faults[..1]), run_faults(5, &faults)] {
+        assert_freeze(&outcomes, 100);
+        // The member whose host reconnects first may still replace the other.
+        assert_each(&outcomes, |outcome| {
+            outcome.records[1..].iter().all(|it| it.stored_at > 45_000 * MILLISECOND)
+        });
+    }
+}
+
+#[test]
+fn long_outage_of_the_arbiter_isolates_no_host() {
+    let outcomes = run_faults(4, &[plan_fault(12_000, Primary, Fault::ArbiterOutage, 20_000)]);
+    assert_freeze(&outcomes, 100);
+    assert_reconfigurations(&outcomes, 0);
+}
+
+/// A known failure; see `journal/bugs/ZO9-backups-on-a-host-without-etcd.md`.
+#[test]
+#[should_panic(expected = "the takeover has named the isolated spare")]
+fn match_survives_two_crashes_before_the_isolation_of_its_spare_is_detected() {
+    let faults = [
+        plan_arbiter_partition(Spare),
+        plan_fault(2_500, Primary, Fault::Crash, 0),
+        plan_fault(5_000, Primary, Fault::Crash, 0),
+    ];
+    assert!(
+        run_faults(5, &faults).iter().all(|outcome| outcome.longest_gap < 3_000 * MILLISECOND),
+        "the takeover has named the isolated spare"
+    );
+}
+
+/// The rebalancer names the destination of each move, as a command can.
+#[test]
+fn isolated_backup_on_the_destination_of_a_migration_is_replaced() {
+    let mut faults: Vec<_> = (0..3)
+        .map(|host| {
+            let migration = Fault::Migrate { destination: Some(host) };
+            plan_fault(START + 2_000 * host as u64, Backup, migration, 1_500)
+        })
+        .collect();
+    faults.push(plan_fault(7_000, Backup, plan_arbiter_partition(Backup).fault, 45_000));
+    faults.push(plan_fault(42_000, Primary, Fault::Crash, 0));
+    assert_freeze(&run_faults(5, &faults), 1_000);
+}
+
+#[test]
+fn isolated_primary_hands_over_to_a_backup_that_asks_to_leave() {
+    let faults = [
+        plan_arbiter_partition(Primary),
+        plan_fault(2_000, Backup, Fault::Migrate { destination: None }, 30_000),
+    ];
+    check_recovery(&faults, [2..=2, 2..=2]);
 }
