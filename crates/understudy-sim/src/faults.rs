@@ -20,7 +20,7 @@ use crate::world::{Event, Work, World, trace_event};
 /// The time after `not_before` for which a fault waits for its stage.
 const TRIGGER_LIFETIME: Time = 3 * SECOND;
 
-/// The time for which `SpareDamage::Stopped` stops a process that replays the log.
+/// The time for which `SpareDamage::Stopped` and `SpareDamage::Spinning` delay a process that replays the log.
 const STOPPED_SPARE_TIME: Time = 5 * SECOND;
 
 /// The end of a fault.
@@ -317,8 +317,11 @@ impl World {
             }
             match damage {
                 SpareDamage::Dead => self.kill_process(slot),
-                SpareDamage::Stopped => {
+                SpareDamage::Stopped | SpareDamage::Spinning => {
                     state.process.stopped_until = self.now + STOPPED_SPARE_TIME;
+                    if damage == SpareDamage::Stopped {
+                        state.process.blocked_until = state.process.stopped_until;
+                    }
                     self.note_disturbance(self.now + STOPPED_SPARE_TIME);
                 }
                 _ => state.process.program.perturb_state(self.random.u64(..)),

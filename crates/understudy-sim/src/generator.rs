@@ -212,6 +212,18 @@ fn generate_missed_close(random: &mut Rng) -> [PlannedFault; 3] {
     })
 }
 
+/// Returns `scenario` with spares that spin in place of its stopped ones, if it has any.
+pub fn create_spinning_variant(scenario: &Scenario) -> Option<Scenario> {
+    let mut variant = None;
+    for (index, planned) in scenario.faults.iter().enumerate() {
+        if planned.fault == Fault::DamageSpare(SpareDamage::Stopped) {
+            variant.get_or_insert_with(|| scenario.clone()).faults[index].fault =
+                Fault::DamageSpare(SpareDamage::Spinning);
+        }
+    }
+    variant
+}
+
 /// Returns damage to one process, and a migration before the periodic digests have found it.
 fn generate_latent_damage(random: &mut Rng, end: Time, host_count: usize) -> [PlannedFault; 2] {
     let time = random.u64(..=end + SECOND);

@@ -23,5 +23,7 @@ mod transfer;
 mod world;
 
 pub use self::checker::{Property, Violation};
-pub use self::generator::generate_scenario;
-pub use self::runner::{Campaign, Outcome, PageBytes, StoredRecord, run_scenario, run_seeds};
+pub use self::generator::{create_spinning_variant, generate_scenario};
+pub use self::runner::{
+    Campaign, Outcome, PageBytes, StoredRecord, run_scenario, run_seeds, run_with_spinning_variant,
+};

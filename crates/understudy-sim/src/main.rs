@@ -8,7 +8,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use understudy_sim::fleet::{FleetOptions, format_freezes, simulate_rack_losses};
 use understudy_sim::time::{SECOND, Time};
-use understudy_sim::{generate_scenario, run_scenario, run_seeds};
+use understudy_sim::{create_spinning_variant, generate_scenario, run_scenario, run_seeds};
 
 /// Simulates clusters of Understudy under faults, on the production state machines.
 #[derive(Parser)]
@@ -32,6 +32,9 @@ enum Command {
         /// Also prints every message between replicas.
         #[arg(short, long)]
         verbose: bool,
+        /// Makes the stopped spares of the scenario spin instead. `run` checks both variants.
+        #[arg(long)]
+        spinning_spares: bool,
     },
     /// Stops racks of a large fleet, and prints the freeze and the load on each host.
     Fleet(FleetOptions),
@@ -42,7 +45,9 @@ fn main() -> ExitCode {
         Command::Run { first_seed, seed_count, threads } => {
             run_range(first_seed, seed_count, threads.into())
         }
-        Command::Replay { seed, verbose } => replay_seed(seed, verbose),
+        Command::Replay { seed, verbose, spinning_spares } => {
+            replay_seed(seed, verbose, spinning_spares)
+        }
         Command::Fleet(options) => run_fleet(&options),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -68,11 +73,13 @@ fn run_range(first_seed: u64, seed_count: u64, thread_count: usize) -> bool {
     campaign.failures.is_empty()
 }
 
-fn replay_seed(seed: u64, is_verbose: bool) -> bool {
+fn replay_seed(seed: u64, is_verbose: bool, has_spinning_spares: bool) -> bool {
     let level = if is_verbose { tracing::Level::TRACE } else { tracing::Level::DEBUG };
     let subscriber = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
     subscriber.without_time().with_target(false).with_level(false).init();
     let scenario = generate_scenario(seed);
+    let scenario =
+        create_spinning_variant(&scenario).filter(|_| has_spinning_spares).unwrap_or(scenario);
     println!("{:?}", scenario.cluster);
     scenario.matches.iter().for_each(|plan| println!("{plan:?}"));
     scenario.faults.iter().for_each(|fault| println!("{fault:?}"));

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use understudy_protocol::records::{MatchOutcome, ReconfigurationCause};
 
 use crate::checker::{Property, Violation};
-use crate::generator::generate_scenario;
+use crate::generator::{create_spinning_variant, generate_scenario};
 use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::World;
@@ -165,6 +165,17 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
     })
 }
 
+/// Runs `scenario`, and then the result of [`create_spinning_variant`]. Both must pass all checks.
+pub fn run_with_spinning_variant(scenario: Scenario) -> Result<Outcome, Violation> {
+    let variant = create_spinning_variant(&scenario);
+    let outcome = run_scenario(scenario)?;
+    if let Some(Err(mut violation)) = variant.map(run_scenario) {
+        violation.message += " (with --spinning-spares)";
+        return Err(violation);
+    }
+    Ok(outcome)
+}
+
 /// Returns whether all matches have recovered, and reports one that is overdue.
 fn check_recovery(world: &mut World, calm_since: Time) -> bool {
     let mut has_recovered = true;
@@ -202,7 +213,7 @@ pub struct Campaign {
 pub fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Campaign {
     let (next_seed, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
     let run_seed = |seed| {
-        let result = run_scenario(generate_scenario(seed));
+        let result = run_with_spinning_variant(generate_scenario(seed));
         let mut campaign = campaign.lock().expect("no code panics while it holds the lock");
         match result {
             Ok(outcome) => {

@@ -265,8 +265,10 @@ impl Impairment {
 pub enum SpareDamage {
     /// The process has died.
     Dead,
-    /// The process does not answer.
+    /// The process has received SIGSTOP, which its host sees.
     Stopped,
+    /// Like `Stopped`, but the host sees a process that replays the log as running.
+    Spinning,
     /// No page is current.
     Stale,
     /// Half of the pages are missing.

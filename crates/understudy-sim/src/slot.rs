@@ -28,6 +28,9 @@ use crate::world::{Event, Work, World, trace_event};
 /// The bound on the lateness of a timer, and on the time for which inputs accumulate in a busy shard.
 const MAX_SCHEDULING_DELAY: Time = 200 * MICROSECOND;
 
+/// The runtime announces an interrupted step at once only if it has taken this long.
+const LONG_STEP_TIME: Time = 50_000 * MICROSECOND;
+
 /// This many consecutive deadlines that are already due are a busy loop.
 const MAX_OVERDUE_COUNT: u32 = 8;
 
@@ -269,6 +272,8 @@ impl World {
             defect: self.scenario.defect,
             has_content: &|hash| self.hosts[host].disk.contents.contains(&hash),
         };
+        let is_long =
+            process.program.get_slow_duration(&record, &state.plan) >= Some(LONG_STEP_TIME);
         let mut output = std::mem::take(&mut self.output_buffer);
         let result = process.program.run_step(&record, &context, &mut output);
         if context.defect.is_some()
@@ -282,8 +287,9 @@ impl World {
         }
         // As a real process does, it announces a step without outputs only with a later one.
         let process = &mut self.slots[slot].process;
-        let is_silent = StepOutput::decode_bytes(&output)
-            .is_ok_and(|it| it.encoded_outputs.is_empty() && !it.status.was_interrupted);
+        let is_silent = StepOutput::decode_bytes(&output).is_ok_and(|it| {
+            it.encoded_outputs.is_empty() && !(it.status.was_interrupted && is_long)
+        });
         if is_silent && !process.records.is_empty() {
             process.unannounced_outputs.push(output.clone());
         } else if result.is_ok() {

@@ -390,7 +390,7 @@ impl World {
         let failure_delay = match process.damage {
             Some(SpareDamage::Dead) => Some(0),
             Some(SpareDamage::Unloadable) if is_restoring => Some(0),
-            Some(SpareDamage::Stopped) => Some(STOPPED_PROCESS_DETECTION_TIME),
+            Some(SpareDamage::Stopped | SpareDamage::Spinning) => Some(STOPPED_PROCESS_DETECTION_TIME),
             _ => None,
         };
         if let Some(delay) = failure_delay {

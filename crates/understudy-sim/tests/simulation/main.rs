@@ -23,14 +23,18 @@ mod stalls;
 mod variants;
 
 use understudy_sim::scenario::SpareMode;
-use understudy_sim::{generate_scenario, run_scenario, run_seeds};
+use understudy_sim::{generate_scenario, run_seeds, run_with_spinning_variant};
 
 fn run_with_one_and_two_spares(seed: u64) {
     for spare_mode in [SpareMode::Replay, SpareMode::Auto] {
         let mut scenario = generate_scenario(seed);
         let plans = scenario.matches.iter_mut().filter(|it| it.spare_mode != SpareMode::Pages);
         plans.for_each(|plan| plan.spare_mode = spare_mode);
-        assert_eq!(run_scenario(scenario).err(), None, "seed {seed} with {spare_mode:?}");
+        assert_eq!(
+            run_with_spinning_variant(scenario).err(),
+            None,
+            "seed {seed} with {spare_mode:?}"
+        );
     }
 }
 
@@ -47,7 +51,10 @@ fn generated_scenarios_pass_all_checks() {
 #[test]
 fn seed_replays_exactly() {
     for seed in 0..100 {
-        assert_eq!(run_scenario(generate_scenario(seed)), run_scenario(generate_scenario(seed)));
+        assert_eq!(
+            run_with_spinning_variant(generate_scenario(seed)),
+            run_with_spinning_variant(generate_scenario(seed))
+        );
     }
 }
 
@@ -70,6 +77,6 @@ fn diverged_backup_writes_no_output_after_the_abort_of_its_primary() {
 #[test]
 fn pages_on_a_draining_host_do_not_restart_the_copy_that_avoids_it() {
     for seed in [30_207, 138_145, 346_688] {
-        assert_eq!(run_scenario(generate_scenario(seed)).err(), None, "seed {seed}");
+        assert_eq!(run_with_spinning_variant(generate_scenario(seed)).err(), None, "seed {seed}");
     }
 }

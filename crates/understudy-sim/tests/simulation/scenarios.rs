@@ -67,7 +67,7 @@ fn match_survives_a_second_fault_at_each_stage() {
 #[test]
 fn damaged_spare_costs_only_time() {
     use SpareDamage::*;
-    for damage in [Dead, Stopped, Stale, HalfStaged, Unloadable, Corrupt] {
+    for damage in [Dead, Stopped, Spinning, Stale, HalfStaged, Unloadable, Corrupt] {
         let damage = plan_fault(START - 1, Spare, Fault::DamageSpare(damage), 0);
         assert_freeze(
             &run_faults(3, &[damage, plan_fault(START, Primary, Fault::Crash, 0)]),

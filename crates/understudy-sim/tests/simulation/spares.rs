@@ -218,7 +218,7 @@ fn stalled_spare_is_not_awaited_again_after_a_failed_transfer_to_its_host() {
     // After the slow tick, the spare counts as stalled only once it has been silent for 3 s.
     let trigger =
         Trigger::Stage { stage: Stage::SnapshotOrdered, not_before: 5_000 * MILLISECOND, delay: 0 };
-    let stop = Fault::DamageSpare(SpareDamage::Stopped);
+    let stop = Fault::DamageSpare(SpareDamage::Spinning);
     let faults = [
         plan_fault(START, Primary, Fault::Crash, 0),
         plan_fault(3_400, Spare, stop, 0),
