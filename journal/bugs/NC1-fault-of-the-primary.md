@@ -14,7 +14,7 @@ The members have overwritten that state, and later copies only repeat S or S'. W
 Any rule is therefore wrong in one of the two, and the only alternative is to end every match that drifts. The primary wins on two hosts, with `--spare pages`, and once all older spares are lost.
 `damaged_primary_of_a_match_without_a_spare_is_replaced` shows it, and is expected to fail. [TC1](TC1-timeouts-of-the-drift-vote.md) covers a spare that is only absent.
 
-**Open: a further fault during a vote.** Only a member can claim an epoch. A damaged primary therefore also continues if its backup fails before a spare has confirmed it, if [that spare](TC1-failed-winner-of-a-vote.md) fails too, or if an absent spare misses the 1 s of a repeated vote.
+**Open: a further fault during a vote.** Only a member can claim an epoch. A damaged primary therefore also continues if its backup fails while the spare is absent and [a new copy replaces it](NC1-further-faults-during-a-vote.md), if [that spare](TC1-failed-winner-of-a-vote.md) fails too, or if an absent spare misses the 1 s of a repeated vote.
 
 **Test.** `member_that_differs_from_both_other_replicas_is_replaced`, `crash_of_the_program_on_one_member_needs_no_spare_to_be_survived`. The model check lets a spare take the disputed records.
 

@@ -12,9 +12,12 @@
 
 The check also exempted a spare for good once any other member had named it. It now does so only while that spare serves that member exclusively.
 
-**Open.** In both cases the alternative is a longer freeze, and a migration separates the members afterwards.
+| Further case | Cause | Fix | Test |
+|---|---|---|---|
+| Seed 628981 | The spare in the other rack fetched a file for over 100 ms after a partition | A fetch adds up to 250 ms | `vote_waits_for_a_spare_in_another_rack_that_fetches_a_file` |
+| Seed 420988 | That spare finished a step of 1 s about 100 ms after the other | It gets half the time of that step more, up to 250 ms | `seed_420988_keeps_the_members_in_separate_racks` |
+| A spare drifts twice | Its host was excluded, although it still had the only pages outside the rack of the primary | A repair that needs a snapshot uses them | `repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice` |
 
-- In seed 628981, the spare in the other rack fetches a file for over 100 ms, and the vote names the other: `vote_waits_for_a_spare_in_another_rack_that_fetches_a_file`.
-- A repair uses a complete spare in its own rack if every other rack needs a whole copy: `repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice`.
+**Limit.** The wait is bounded, so a spare that is over 350 ms late is still passed over. A migration separates the members afterwards.
 
-**Cost.** Such a vote waits up to 100 ms longer, and such a repair discards less than half a copy.
+**Cost.** Such a vote or failover waits up to 350 ms, and such a repair discards less than half a copy. A host whose spare has drifted twice can get the backup.

@@ -19,10 +19,13 @@ It retains that log for up to 15 s after the loss of a member. The rules of [TC1
 | The migration that separates the racks replaced the intact backup with a copy, or overwrote a stalled voter | It first compares the members | `migration_after_a_failover_does_not_replace_the_intact_backup_with_a_copy` |
 | A drain took the last spare without a comparison | The same | `last_spare_votes_before_it_leaves_a_draining_host` |
 
-**Open: held output waits only 1.5 s.** A paused member cannot be told from a crashed one. A wait of 15 s would freeze a nondeterministic program for that long after each crash of its primary,
+**A shorter wait.** The wait for held output had been cut from 2 s to 1.5 s, so that the snapshot of a large match meets P5 after it, and the absences in `vote_on_output_waits_for_a_former_member` with it.
+It is now 1.88 s, or 2.28 s while the host of that member is alive, less the estimated time of the snapshot, and at least 1.5 s. The test has its original absences again.
+
+**Open: held output waits only that long.** A paused member cannot be told from a crashed one. A wait of 15 s would freeze a nondeterministic program for that long after each crash of its primary,
 against P5. `vote_on_output_waits_for_a_former_member_that_returns_after_5_s` is expected to fail.
 
 [YS3 and YS4](YS1-YS4-copies-of-a-damaged-primary.md) cover a second failover that makes a copy the backup, and a former primary whose log has forked.
 
 **Cost.** Up to 15 s of log after a failover, within the existing bound on its size, and one pass of digests when the member returns or the last spare is drained.
-For 15 s after a crash, in a match without an older spare, a drift in the output freezes it for 1.5 s more, or 1 s on repeats. A drift in memory delays its repair and a migration until those 15 s end.
+For 15 s after a crash, in a match without an older spare, a drift in the output freezes it for 1.5 to 2.3 s more, or 1 s on repeats. A drift in memory delays its repair and a migration until those 15 s end.

@@ -16,5 +16,5 @@ A wait of 15 s was tried, and broke the 3 s in about one seed of the simulator i
 `backup_that_skips_a_long_step_does_not_replace_a_primary_without_a_spare` is expected to fail.
 
 **Cost.** While no spare answers, a primary that spins or lacks CPU is replaced after 2.2 s, and not after 350 ms.
-If two replicas spin in one step, that looks like a long step, and the match waits up to 15 s. Some seeds of the simulator fail for that, as does `two_backups_that_spin_in_one_step_are_replaced_within_3_s`.
+If two replicas spin in one step, that looks like a long step, and the match waits up to 15 s. [Some seeds of the simulator](YH3-stopped-frozen-and-spinning-spares.md) fail for that, as does `two_backups_that_spin_in_one_step_are_replaced_within_3_s`.
 `member_that_spins_is_replaced_at_once_if_a_spare_finishes_the_step` checks the usual case. `ReplaceMe` has a new field.

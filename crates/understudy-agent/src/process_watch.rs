@@ -15,9 +15,22 @@ const MAX_STOPPED_POLL_COUNT: u32 = 2;
 /// too until a thread of the agent has sent the call, or has read the answer.
 const MAX_SLEEPING_POLL_COUNT: u32 = 15;
 
-/// Returns the scheduler state of a process, as in proc_pid_stat(5).
+/// A process is starved if it gets less than `MIN_CPU_TIME` in this many examinations, which is 2% of a core.
+const MAX_STARVED_POLL_COUNT: u32 = 25;
+const MIN_CPU_TIME: Duration = Duration::from_millis(20);
+
+/// Returns the scheduler state of a process, as in proc_pid_stat(5). One in a frozen cgroup counts as stopped.
 pub(crate) fn read_process_state(process_id: u32) -> Option<char> {
-    Some(Process::new(process_id.cast_signed()).ok()?.stat().ok()?.state)
+    let process = Process::new(process_id.cast_signed()).ok()?;
+    let state = process.stat().ok()?.state;
+    let is_frozen = state == 'S' && process.wchan().is_ok_and(|name| is_freezer_function(&name));
+    Some(if is_frozen { 'T' } else { state })
+}
+
+/// Returns whether only the freezer of cgroup v2 sleeps interruptibly in the kernel function `name`.
+fn is_freezer_function(name: &str) -> bool {
+    // The compiler may inline the first in the second, or add a suffix.
+    matches!(name.split('.').next(), Some("do_freezer_trap" | "get_signal"))
 }
 
 /// The examinations of one process during one call.
@@ -26,6 +39,9 @@ pub(crate) struct ProcessWatch {
     cpu_time: Option<Duration>,
     stopped_count: u32,
     sleeping_count: u32,
+    /// The CPU time before the latest `starved_count` examinations.
+    initial_cpu_time: Option<Duration>,
+    starved_count: u32,
 }
 
 impl ProcessWatch {
@@ -38,7 +54,8 @@ impl ProcessWatch {
         let state = read_process_state(process_id);
         let cpu_time = understudy_supervisor::read_cpu_time(process_id.cast_signed());
         let has_run = std::mem::replace(&mut self.cpu_time, cpu_time) != cpu_time;
-        // A process in a frozen cgroup has the state of an ordinary sleep.
+        self.count_starvation(cpu_time.filter(|_| !is_waiting_for_agent));
+        // Without access to its wait channel, a process in a frozen cgroup has the state of an ordinary sleep.
         let is_sleeping = state != Some('R') && !has_run && !is_waiting_for_agent;
         let is_stopped = matches!(state, Some('T' | 't'));
         self.sleeping_count = if is_sleeping { self.sleeping_count + 1 } else { 0 };
@@ -53,6 +70,20 @@ impl ProcessWatch {
             MAX_SLEEPING_POLL_COUNT * PROCESS_POLL_INTERVAL
         );
         Ok(())
+    }
+
+    fn count_starvation(&mut self, cpu_time: Option<Duration>) {
+        match (self.initial_cpu_time, cpu_time) {
+            (Some(initial), Some(current)) if current < initial + MIN_CPU_TIME => {
+                self.starved_count += 1
+            }
+            _ => (self.initial_cpu_time, self.starved_count) = (cpu_time, 0),
+        }
+    }
+
+    /// Returns whether a CPU quota or other tasks leave the process almost no CPU.
+    pub fn is_starved(&self) -> bool {
+        self.starved_count >= MAX_STARVED_POLL_COUNT
     }
 }
 
@@ -89,6 +120,32 @@ mod tests {
     fn a_process_that_sleeps_during_a_call_counts_as_hung() {
         let error = examine_script("read line", 'S', false).unwrap_err();
         assert_eq!(error.to_string(), "the spare process has used no CPU for 600ms");
+    }
+
+    #[test]
+    fn the_wait_channel_distinguishes_a_frozen_process_from_an_idle_one() {
+        assert!(
+            ["do_freezer_trap", "get_signal", "do_freezer_trap.isra.0"]
+                .into_iter()
+                .all(is_freezer_function)
+        );
+        assert!(
+            !["0", "futex_wait_queue", "unix_stream_read_generic"]
+                .into_iter()
+                .any(is_freezer_function)
+        );
+    }
+
+    #[test]
+    fn a_process_is_starved_below_2_percent_of_a_core() {
+        for (percent, expected) in [(0, true), (1, true), (3, false), (100, false)] {
+            let mut watch = ProcessWatch::default();
+            let is_starved = (0..100).any(|index| {
+                watch.count_starvation(Some(PROCESS_POLL_INTERVAL * index * percent / 100));
+                watch.is_starved()
+            });
+            assert_eq!(is_starved, expected, "{percent}%");
+        }
     }
 
     #[test]

@@ -140,7 +140,8 @@ impl SparePool {
         let process_id = hosted.process.steps.get_process_id();
         drop(pool);
         let access = ProcessAccess { pool: self.clone(), transfer };
-        let writer = SpareWriter { access, process_id, is_pass_complete: false };
+        let writer =
+            SpareWriter { access, process_id, is_pass_complete: false, requires_cpu_share: false };
         ensure!(has_room, "the host has no room for another replica");
         Ok(writer)
     }
@@ -177,6 +178,8 @@ pub(crate) struct SpareWriter {
     process_id: u32,
     /// Whether a staging pass has completed, so that the pages are kept for longer.
     pub is_pass_complete: bool,
+    /// Whether a call also fails if the process is runnable and gets almost no CPU.
+    pub requires_cpu_share: bool,
 }
 
 impl SpareWriter {
@@ -248,6 +251,9 @@ impl SpareWriter {
                 .unwrap_or(false);
             if let Err(error) = watch.examine_process(self.process_id, is_waiting_for_agent) {
                 return error;
+            }
+            if self.requires_cpu_share && watch.is_starved() {
+                return anyhow!("the spare process is runnable and gets almost no CPU");
             }
         }
         anyhow!("the spare process did not answer within {timeout:?}")

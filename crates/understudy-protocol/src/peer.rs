@@ -247,6 +247,8 @@ pub struct Acknowledgement {
     pub is_blocked: bool,
     /// Whether the latest append of the other member had [`AppendUrgency::Reconfiguration`].
     pub has_competing_leader: bool,
+    /// Whether the follower has decided to take over, and lacks an answer of the arbiter for its seal.
+    pub is_awaiting_arbiter: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
     /// Whether the runtime has ended `executed_step` before all threads had blocked.

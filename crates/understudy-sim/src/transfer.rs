@@ -151,7 +151,7 @@ impl World {
         let (host, match_index) = (self.slots[slot].host, self.slots[slot].match_index);
         let (match_id, epoch) =
             (MatchId(match_index as u64), self.slots[slot].get_replica().get_epoch());
-        let request = IncomingTransfer { match_id, epoch, id, kind, replaced };
+        let request = IncomingTransfer { match_id, epoch, id, kind, replaced, is_incremental };
         let mut transfer = self.create_transfer(slot, Purpose::Pages(request), &target);
         transfer.prerequisites = Some(prerequisites);
         let reported_at = (!kind.is_queued()).then_some(self.now);
@@ -349,9 +349,13 @@ impl World {
             is_draining,
             replicas.iter_mut().flatten().map(Box::as_mut),
         );
+        let should_discard = replicas.iter().flatten().any(|it| request.should_discard_process(it));
         for (slot, replica) in slots.into_iter().zip(replicas) {
             self.slots[slot].replica = replica;
             self.advance_replica(slot);
+        }
+        if should_discard {
+            self.get_agent_mut(host).pool.evict_process(request.match_id, |_| true);
         }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
         let has_no_room =
@@ -390,7 +394,9 @@ impl World {
         let failure_delay = match process.damage {
             Some(SpareDamage::Dead) => Some(0),
             Some(SpareDamage::Unloadable) if is_restoring => Some(0),
-            Some(SpareDamage::Stopped | SpareDamage::Spinning) => Some(STOPPED_PROCESS_DETECTION_TIME),
+            Some(SpareDamage::Stopped | SpareDamage::Spinning) => {
+                Some(STOPPED_PROCESS_DETECTION_TIME)
+            }
             _ => None,
         };
         if let Some(delay) = failure_delay {

@@ -118,17 +118,23 @@ async fn acquire_process(
         let retired = slots.into_iter().find(|slot| slot.replica.get_completion().is_some());
         Ok::<_, Refusal>((
             has_member || has_candidate,
-            retired.map(|mut slot| slot.watch_removal()),
+            retired.map(|mut slot| {
+                (transfer.should_discard_process(slot.replica), slot.watch_removal())
+            }),
         ))
     });
     let (is_successor, removal) = check_slots.await?;
-    if let Some(removal) = removal {
+    if let Some((should_discard, removal)) = removal {
         let _ = removal.await;
+        if should_discard {
+            host.spares.evict_process(match_id, |_| true);
+        }
     }
     if transfer.kind == TransferKind::SecondSpare {
         require_second_spare_space(host, process_load.artifact_bytes).await?;
     }
-    if !host.spares.has_process(match_id) {
+    let is_reused = host.spares.has_process(match_id);
+    if !is_reused {
         let memory_bytes = descriptor.memory_request_bytes;
         let reservation = match transfer.kind {
             TransferKind::SecondSpare => Some(
@@ -146,7 +152,10 @@ async fn acquire_process(
         let hosted = HostedProcess::new(runtime.spawn_process(host).await?, reservation);
         host.spares.insert_process(descriptor, transfer.epoch, hosted);
     }
-    host.spares.acquire_process(transfer, memory_limit_bytes)
+    let mut writer = host.spares.acquire_process(transfer, memory_limit_bytes)?;
+    // A new process that lacks CPU shows that the whole host does, and a further one would too.
+    writer.requires_cpu_share = is_reused && transfer.kind == TransferKind::Foreground;
+    Ok(writer)
 }
 
 struct Receiver {

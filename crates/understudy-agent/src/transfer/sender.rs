@@ -215,7 +215,7 @@ impl Transfer {
         request: &TransferRequest,
     ) -> anyhow::Result<Result<(), Refusal>> {
         let Source { host, descriptor, epoch, snapshots, memory_limit_bytes } = &*self.source;
-        let TransferRequest { replica: id, kind, replaced, .. } = *request;
+        let TransferRequest { replica: id, kind, replaced, is_incremental, .. } = *request;
         self.link
             .send_message(&Request::Transfer {
                 transfer: IncomingTransfer {
@@ -224,6 +224,7 @@ impl Transfer {
                     id,
                     kind,
                     replaced,
+                    is_incremental,
                 },
                 descriptor: descriptor.clone(),
                 memory_limit_bytes: *memory_limit_bytes,

@@ -143,7 +143,11 @@ impl Replica {
             log: &self.log,
             last_step: self.execution.submitted_step,
             committed_step: self.execution.metadata.committed_step,
-            disputed_step: None,
+            disputed_step: state
+                .progress
+                .predecessor_digest
+                .map(|(step, _)| step)
+                .filter(|step| *step > state.progress.verified_step),
             role: FollowerRole::Backup,
             pacing: Pacing::OnOutput,
             needs_answer,
@@ -206,7 +210,9 @@ impl Replica {
                     .unwrap_or(committed_step),
             }),
             committed_step,
-            disputed_step: self.get_disputed_step(),
+            disputed_step: self
+                .get_disputed_step()
+                .or(self.get_undecided_digest().map(|(step, _)| step)),
             role: if is_stable { FollowerRole::Spare } else { FollowerRole::Candidate },
             pacing: if is_stable { Pacing::Batched } else { Pacing::Immediate },
             needs_answer: false,

@@ -43,7 +43,7 @@ use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{
     CRASH_TAKEOVER_TIMEOUT, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT, FIRST_DRIFT_VOTE_TIMEOUT,
-    FORMER_MEMBER_VOTE_TIMEOUT, MAX_DRIFT_BACKOFF,
+    MAX_DRIFT_BACKOFF,
 };
 
 /// The interval at which a [`VoteTimer`] reads the record. Each answer counts for at most twice this.
@@ -97,6 +97,8 @@ struct VoteTimer {
     updated_at: HostTime,
     /// The largest backlog of the spare so far.
     backlog: Duration,
+    /// The value of `elapsed` when the backup last waited for the arbiter. Its timeout counts from there.
+    restart_offset: Duration,
 }
 
 impl VoteTimer {
@@ -221,6 +223,9 @@ impl Replica {
         for spare in self.list_voters() {
             let (progress, step) = (spare.get_progress(), self.get_independence_step(spare));
             let answer = progress.and_then(FollowerProgress::get_acknowledgement);
+            if answer.is_some_and(|it| it.was_preempted) && !self.is_long_step_disputed() {
+                continue;
+            }
             match answer.and_then(|answer| difference.compare_results(backup, answer)) {
                 Some(true) => return Tally::BackupConfirmed(spare.host.agent),
                 Some(false) if progress.is_some_and(FollowerProgress::has_drifted) => {
@@ -281,6 +286,7 @@ impl Replica {
             progress.request_flush();
             progress.verify_digests(&self.execution, &self.log);
         }
+        self.compare_with_predecessor();
         let backup = self.role.get_backup_progress().and_then(|it| it.get_acknowledgement());
         let Some(backup) = backup else { return Verdict::Pending };
         let Poll::Ready(next_agent) = self.choose_confirming_spare(context, backup, vote) else {
@@ -378,7 +384,7 @@ impl Replica {
             };
             vote.timer.take_if(|_| vote.verdict != Verdict::Pending);
         }
-        self.update_vote_winners(&vote);
+        self.update_vote_winners(context.environment, &vote);
         if let RoleState::Primary(state) = &mut self.role {
             state.drift_vote = Some(vote);
         }
@@ -428,7 +434,7 @@ impl Replica {
     }
 
     /// Runs the timer of a `vote` that holds output, and returns whether it has expired.
-    fn has_vote_expired<E>(
+    fn has_vote_expired<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
         vote: &mut DriftVote,
@@ -437,7 +443,7 @@ impl Replica {
         let Some(backup_step) = state.progress.get_executed_step() else { return false };
         let (timeout, starts_at) = match vote.verdict {
             Verdict::Pending if vote.is_awaiting_former_member && !vote.is_repeated => {
-                (FORMER_MEMBER_VOTE_TIMEOUT, context.now)
+                (self.get_former_member_timeout(context.environment), context.now)
             }
             // In the mode `Pages`, a spare replays only for a migration.
             Verdict::Pending
@@ -482,6 +488,7 @@ impl Replica {
         let timer = vote.timer.get_or_insert(VoteTimer {
             elapsed: Duration::ZERO,
             updated_at: starts_at,
+            restart_offset: Duration::ZERO,
             // The differing step may be long only on the intact replicas.
             backlog: state.progress.get_running_duration(),
         });
@@ -496,6 +503,21 @@ impl Replica {
         let elapsed = timer.measure_time(context, &mut self.arbiter).saturating_sub(allowance);
         vote.is_takeover_overdue =
             vote.verdict != Verdict::Pending && elapsed >= DRIFT_TAKEOVER_TIMEOUT;
+        // The answers to this primary do not show that the winner reaches the arbiter. After a preemption
+        // or a repeated drift, this primary is probably intact, and may continue.
+        if vote.verdict != Verdict::Pending
+            && !vote.is_repeated
+            && !vote.has_offered_hand_over
+            && self.preempted_step.is_none()
+            && state.backup.sealed_at.is_none()
+            && state
+                .progress
+                .get_acknowledgement()
+                .is_some_and(|it| it.is_awaiting_arbiter && !it.is_blocked)
+        {
+            timer.restart_offset = elapsed;
+        }
+        let elapsed = elapsed.saturating_sub(timer.restart_offset);
         elapsed >= timeout
             && (elapsed >= FIRST_DRIFT_VOTE_TIMEOUT || !self.can_winner_replace_backup())
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::peer::{
     Acknowledgement, Append, AppendUrgency, FollowerRole, LeaseTerm, LogPosition, PeerBody,
     RECENT_CHECK_COUNT,
@@ -90,6 +90,8 @@ pub(super) struct FollowerProgress {
     pub is_vote_winner: bool,
     /// The number of backups that had won that vote before it.
     pub preceding_winner_count: u8,
+    /// The differing output digest of the previous backup, which was replaced before a spare had answered.
+    pub predecessor_digest: Option<(Step, OutputDigest)>,
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
@@ -143,6 +145,7 @@ impl FollowerProgress {
             is_confirmed: false,
             is_vote_winner: false,
             preceding_winner_count: 0,
+            predecessor_digest: None,
             drift_step: None,
             memory_drift_step: None,
             memory_verified_step: None,

@@ -20,7 +20,7 @@ use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
 use super::memory_comparison::SLICE_BYTES;
 use super::migration::MigrationPlan;
-use super::rack_preference::{RackPreference, Readiness};
+use super::rack_preference::{RackPreference, Readiness, is_separate_host};
 use super::reconfiguration::Stage;
 use super::role::RoleState;
 use super::spare::{Holding, Spare};
@@ -492,7 +492,8 @@ impl Replica {
         let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
         let Poll::Ready(pages_host) = self.choose_pages_host(context, cause) else { return };
         // A snapshot goes beside a spare that lags, and replaces it only if there is no other host.
-        let host = self.choose_backup_host(context, cause, pages_host).or_else(|| {
+        let host = self.choose_backup_host(context, cause, pages_host);
+        let host = host.or_else(|| self.release_lagging_spare(context.environment)).or_else(|| {
             let spare =
                 self.spares.spares.iter().find(|it| it.is_replaying() && it.is_responsive());
             spare
@@ -505,11 +506,34 @@ impl Replica {
                 self.start_transfer(context, host, kind)
             }
             None => {
-                self.spares.forgive_hosts(context.environment);
+                if !self.is_voter_returning(context.now) {
+                    self.spares.forgive_hosts(context.environment);
+                }
                 self.provisioning.next_attempt_at = context.now + FOREGROUND_RETRY_DELAY;
                 context.wake_at(self.provisioning.next_attempt_at);
             }
         }
+    }
+
+    /// Returns the host of one of several spares that each need longer than a whole snapshot. Its process
+    /// accepts no pages within a step, so the snapshot does not rely on it. The others continue to replay.
+    fn release_lagging_spare(&mut self, environment: &impl Environment) -> Option<HostIdentity> {
+        if self.list_candidates().count() < 2
+            || self.find_shortest_backlog() <= Some(self.estimate_snapshot_time())
+            || self.has_vote_winner()
+        {
+            return None;
+        }
+        let spare = self.list_candidates().max_by_key(|spare| {
+            (
+                is_separate_host(environment, &self.identity.host, &spare.host),
+                spare.get_snapshot_step(),
+            )
+        })?;
+        let (host, replaced) = (spare.host.clone(), spare.get_replica());
+        let holding = Holding::Pages { replaced, has_most_pages: false, refresh_at: HostTime(0) };
+        self.spares.set_holding(&host, holding);
+        Some(host)
     }
 
     /// Asks the second spare if the first cannot confirm this replica. A copy would be no evidence.

@@ -9,7 +9,7 @@ use understudy_protocol::time::HostTime;
 use super::advance_context::AdvanceContext;
 use super::environment::Environment;
 use super::spare::Spare;
-use super::timeouts::RACK_PREFERENCE_TIMEOUT;
+use super::timeouts::{MAX_RACK_PREFERENCE_ALLOWANCE, RACK_PREFERENCE_TIMEOUT};
 use crate::detector::PeerHealth;
 
 /// Whether a usable spare can serve one choice now.
@@ -32,13 +32,16 @@ pub(super) fn is_separate_host(
 /// The state of one choice among the spares.
 #[derive(Debug, Default)]
 pub(super) struct RackPreference {
-    /// The end of the wait for a pending spare in another rack.
-    deadline: Option<HostTime>,
+    /// The start of the wait for a pending spare in another rack.
+    started_at: Option<HostTime>,
+    /// The latest time in that wait at which such a spare fetched content.
+    fetching_at: Option<HostTime>,
 }
 
 impl RackPreference {
     /// Returns the best ready one of `spares` for a backup of `survivor`. The choice is pending while
     /// only a pending spare would separate the members, for at most `RACK_PREFERENCE_TIMEOUT`.
+    /// A fetch of content by that spare, or a long step, adds up to `MAX_RACK_PREFERENCE_ALLOWANCE`.
     pub fn choose_spare<'a, E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -49,21 +52,37 @@ impl RackPreference {
         let is_separate = |spare: &Spare| is_separate_host(environment, survivor, &spare.host);
         // A primary that suspects the winner of a vote too has probably lost packets itself.
         let is_survivor_suspected = environment.get_health(survivor.agent) == PeerHealth::Suspected;
-        let mut has_pending_spare = false;
+        let (mut has_pending_spare, mut is_fetching) = (false, false);
         let best = spares
             .filter_map(|(spare, readiness)| {
+                let progress = spare.get_progress();
                 // A suspected host has probably failed with the rack of the other member.
-                has_pending_spare |= readiness == Readiness::Pending
+                let is_pending = readiness == Readiness::Pending
                     && spare.is_responsive()
                     && is_separate(spare)
                     && (is_survivor_suspected
                         || environment.get_health(spare.host.agent) == PeerHealth::Alive);
+                has_pending_spare |= is_pending;
+                is_fetching |= is_pending
+                    && progress
+                        .and_then(|it| it.get_acknowledgement())
+                        .is_some_and(|it| it.is_fetching_content);
                 (readiness == Readiness::Ready).then_some(spare)
             })
             .min_by_key(|spare| (!is_separate(spare), !spare.is_ready, spare.was_placed_as_second));
         if has_pending_spare && best.is_some_and(|spare| spare.host.rack == survivor.rack) {
-            let deadline = *self.deadline.get_or_insert(context.now + RACK_PREFERENCE_TIMEOUT);
-            if !context.is_due(deadline) {
+            let started_at = *self.started_at.get_or_insert(context.now);
+            if is_fetching {
+                self.fetching_at =
+                    Some(context.now.min(started_at + MAX_RACK_PREFERENCE_ALLOWANCE));
+            }
+            // The times of one long step differ between hosts in proportion to its length.
+            let step_time = best.and_then(Spare::get_progress).map(|it| it.get_running_duration());
+            let step_end =
+                started_at + (step_time.unwrap_or_default() / 2).min(MAX_RACK_PREFERENCE_ALLOWANCE);
+            if !context.is_due(
+                self.fetching_at.unwrap_or(started_at).max(step_end) + RACK_PREFERENCE_TIMEOUT,
+            ) {
                 return Poll::Pending;
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
 use understudy_protocol::peer::{PeerBody, TransferCost};
 use understudy_protocol::records::{
-    MatchRecord, Member, ReconfigurationCause, ReconfigurationReport,
+    HostIdentity, MatchRecord, Member, ReconfigurationCause, ReconfigurationReport,
 };
 use understudy_protocol::time::HostTime;
 
@@ -27,6 +27,7 @@ use super::timeouts::{
     WRITE_PROBE_VALIDITY,
 };
 use crate::authority::CommittedStep;
+use crate::detector::PeerHealth;
 
 /// The cause and the times of one reconfiguration.
 #[derive(Debug, Clone, Copy)]
@@ -277,6 +278,7 @@ impl Replica {
             && (was_preempted || has_output_drift || cause == ReconfigurationCause::Preemption)
         {
             if timeline.min_snapshot_step.is_none() {
+                self.restore_separate_pages(context);
                 self.reject_copies_in_own_rack(context.environment);
             }
             // The backup may report a step that the local process still runs.
@@ -335,6 +337,23 @@ impl Replica {
             self.provisioning.next_attempt_at = context.now + NOTICE_INTERVAL;
             self.spares.spares.clear();
             state.spare.iter().for_each(|location| self.spares.add_location(context.now, location));
+        }
+    }
+
+    /// Lets a snapshot use the pages of a spare that has drifted repeatedly, if no others are outside this rack.
+    fn restore_separate_pages<E: Environment>(&mut self, context: &AdvanceContext<'_, E>) {
+        let environment = &*context.environment;
+        let is_usable = |host: &HostIdentity| {
+            is_separate_host(environment, &self.identity.host, host)
+                && environment.get_health(host.agent) == PeerHealth::Alive
+        };
+        if !self
+            .spares
+            .spares
+            .iter()
+            .any(|it| it.is_responsive() && it.has_most_pages() && is_usable(&it.host))
+        {
+            self.spares.restore_drifted_host(context.now, is_usable);
         }
     }
 
@@ -583,6 +602,7 @@ impl Replica {
         progress.request_retransmission(now);
         progress.request_answer();
         progress.memory_drift_step = None;
+        progress.predecessor_digest = self.get_undecided_digest();
         self.role = RoleState::Primary(PrimaryState {
             backup: Peer::new(now, Member { replica: backup, host }),
             progress: *progress,

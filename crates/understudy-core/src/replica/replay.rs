@@ -197,6 +197,9 @@ impl Replica {
                 .count(),
             _ => 0,
         };
+        let is_awaiting_arbiter = self.stage.get_decision_time().is_some()
+            && (self.arbiter.write_probe.is_unconfirmed()
+                || !context.environment.is_arbiter_answering(&self.descriptor));
         let backlog_limits = self.sessions.get_host_limits();
         let mut acknowledge =
             |replay: &Replay, upstream: &mut Upstream, member: &Member, is_candidate, version| {
@@ -222,6 +225,7 @@ impl Replica {
                     is_blocked: (has_file_fault && replay.failed_source == Some(member.host.agent))
                         || (is_step_overdue && context.environment.is_process_blocked()),
                     has_competing_leader: claimant_count > usize::from(upstream.is_reconfiguring),
+                    is_awaiting_arbiter,
                     was_preempted: replay.was_preempted,
                     was_interrupted: execution.metadata.status.was_interrupted,
                     has_exited: execution.metadata.status.exit_status.is_some(),

@@ -66,6 +66,8 @@ pub(super) struct Spare {
     pub is_ready: bool,
     /// Since when its host has counted as failed or its replica as stalled.
     pub unresponsive_since: Option<HostTime>,
+    /// The latest time at which its host counted as failed.
+    pub host_failed_at: Option<HostTime>,
     /// Whether its replica has stalled on a live host. The other member could learn that only by waiting.
     pub has_stalled: bool,
     /// Whether it has stalled in a step in which the primary lags too. It then does not confirm the backup.
@@ -197,6 +199,8 @@ pub(super) struct SpareSet {
     pub spares: Vec<Spare>,
     /// Each with the end of its exclusion.
     excluded_hosts: Vec<(AgentId, HostTime)>,
+    /// The latest of those that was excluded for a drift of its spare. It keeps those pages for as long.
+    drifted_host: Option<HostIdentity>,
 }
 
 impl SpareSet {
@@ -244,6 +248,7 @@ impl SpareSet {
             holding,
             is_ready: false,
             unresponsive_since: None,
+            host_failed_at: None,
             has_stalled: false,
             was_blocked: false,
             has_lagged_with_primary: false,
@@ -336,11 +341,15 @@ impl SpareSet {
             if let Some(progress) = spare.get_progress_mut() {
                 progress.verify_digests(execution, log);
                 progress.update_backlog(context.now, execution);
-                if progress.drift_step.is_some_and(|step| step <= undisputed_step)
+                let has_drifted = progress.drift_step.is_some_and(|step| step <= undisputed_step);
+                if has_drifted
                     || progress.was_preempted()
                     || progress.count_missing_bytes(log) > MAX_BUFFERED_BYTES as u64
                 {
                     spare.record_failure();
+                }
+                if has_drifted && spare.failure_count >= MAX_FAILURE_COUNT {
+                    self.drifted_host = Some(spare.host.clone());
                 }
             }
             // The backup can continue from a snapshot only once it has the step of that snapshot.
@@ -370,6 +379,9 @@ impl SpareSet {
             };
             let has_host_failed =
                 context.environment.get_health(spare.host.agent) == PeerHealth::Failed;
+            if has_host_failed {
+                spare.host_failed_at = Some(context.now);
+            }
             spare.has_stalled =
                 !has_host_failed && stall_deadline.is_some_and(|deadline| context.is_due(deadline));
             let is_unresponsive = has_host_failed || spare.has_stalled;
@@ -402,6 +414,21 @@ impl SpareSet {
             self.excluded_hosts.remove(0);
         }
         self.excluded_hosts.push((agent, now + EXCLUSION_TIME));
+    }
+
+    /// Ends the exclusion of the host whose spare has drifted, and lists its pages, if it satisfies `is_needed`.
+    pub fn restore_drifted_host(
+        &mut self,
+        now: HostTime,
+        is_needed: impl Fn(&HostIdentity) -> bool,
+    ) {
+        if let Some(host) = self.drifted_host.take()
+            && self.is_excluded(now, host.agent)
+            && is_needed(&host)
+        {
+            self.excluded_hosts.retain(|(agent, _)| *agent != host.agent);
+            self.add_pages(&host, true).failure_count = MAX_FAILURE_COUNT - 1;
+        }
     }
 
     pub fn list_excluded_hosts(&self, now: HostTime) -> impl Iterator<Item = AgentId> {

@@ -157,6 +157,11 @@ impl Replica {
         matches!(&self.role, RoleState::Spare(state) if !state.is_candidate())
     }
 
+    /// Returns whether the process has a record whose step it has not finished.
+    pub(crate) fn is_running_step(&self) -> bool {
+        !self.execution.is_idle()
+    }
+
     /// Retires this replica so that a transfer can use its process, unless it is or may become a member.
     pub fn yield_process(&mut self) {
         if self.can_yield_process() {

@@ -140,6 +140,13 @@ pub(super) const FIRST_DRIFT_VOTE_TIMEOUT: Duration = LOG_RETENTION;
 /// crashed, so this wait and the whole snapshot after it must meet P5.
 pub(super) const FORMER_MEMBER_VOTE_TIMEOUT: Duration = from_milliseconds(1_500);
 
+/// A small match waits longer: this time, less the estimated time of that snapshot.
+pub(super) const MAX_FORMER_MEMBER_VOTE_TIMEOUT: Duration = from_milliseconds(1_880);
+
+/// The further time while the host of that member is alive. It offers itself only after a read of the record,
+/// and a read that a partition has lost must first time out.
+pub(super) const FORMER_MEMBER_RETURN_TIME: Duration = from_milliseconds(400);
+
 /// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
 /// At a first drift, a backup that runs and has a spare gets `FIRST_DRIFT_VOTE_TIMEOUT`.
 pub(super) const DRIFT_TAKEOVER_TIMEOUT: Duration = from_milliseconds(1_200);
@@ -164,6 +171,9 @@ pub(super) const RACK_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The longest time for which a ready spare in the rack of the survivor waits for one in another rack.
 pub(super) const RACK_PREFERENCE_TIMEOUT: Duration = from_milliseconds(100);
+
+/// The further time while that one fetches file content or runs a long step. It covers one retransmission timeout of TCP.
+pub(super) const MAX_RACK_PREFERENCE_ALLOWANCE: Duration = from_milliseconds(250);
 
 /// The time for which the members keep records for a spare that is absent. A host that returns
 /// within it follows the log again without a copy.
@@ -247,7 +257,9 @@ const _: () = {
         RESUMPTION_LIMIT
     ));
     assert!(is_shorter(
-        FORMER_MEMBER_VOTE_TIMEOUT.saturating_add(HANG_FREEZE_LIMIT),
+        MAX_FORMER_MEMBER_VOTE_TIMEOUT
+            .saturating_add(FORMER_MEMBER_RETURN_TIME)
+            .saturating_add(HANG_FREEZE_LIMIT),
         RESUMPTION_LIMIT
     ));
     assert!(is_shorter(hang_detection.saturating_add(COMPUTATION_TIMEOUT), RESUMPTION_LIMIT));

@@ -49,6 +49,11 @@ impl WriteProbe {
         is_valid
     }
 
+    /// Returns whether the latest probe is in flight or has failed.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.not_before.is_some() && self.stored_at.is_none()
+    }
+
     fn request_probe<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,

@@ -31,6 +31,20 @@ pub struct IncomingTransfer {
     pub kind: TransferKind,
     /// The `replaced` of the request.
     pub replaced: Option<ReplicaId>,
+    /// The `is_incremental` of the request.
+    pub is_incremental: bool,
+}
+
+impl IncomingTransfer {
+    /// Returns whether a new process should replace that of `replica`, which has retired. That one would
+    /// accept no pages before the end of its step, and the sender does not rely on its pages.
+    pub fn should_discard_process(&self, replica: &Replica) -> bool {
+        self.kind == TransferKind::Foreground
+            && !self.is_incremental
+            && self.replaced == Some(replica.get_id())
+            && replica.get_completion().is_some()
+            && replica.is_running_step()
+    }
 }
 
 /// Why a host does not accept a transfer.
@@ -256,7 +270,14 @@ mod tests {
 
     fn create_transfer(id: u64, epoch: u64, kind: TransferKind) -> IncomingTransfer {
         let (epoch, id) = (Epoch(epoch), ReplicaId(id));
-        IncomingTransfer { match_id: MATCH_ID, epoch, id, kind, replaced: None }
+        IncomingTransfer {
+            match_id: MATCH_ID,
+            epoch,
+            id,
+            kind,
+            replaced: None,
+            is_incremental: false,
+        }
     }
 
     fn create_pool(writer: &IncomingTransfer) -> ProcessPool<()> {

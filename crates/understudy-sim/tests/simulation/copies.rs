@@ -185,9 +185,7 @@ fn snapshot_goes_beside_a_spare_that_runs_a_slow_tick() {
     assert_short_freeze_after_slow_tick(SpareMode::Replay);
 }
 
-/// The open bug WS6.
 #[test]
-#[should_panic(expected = "the freeze is")]
 fn snapshot_replaces_one_of_two_spares_that_run_a_slow_tick() {
     assert_short_freeze_after_slow_tick(SpareMode::Auto);
 }

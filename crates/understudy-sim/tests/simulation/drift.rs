@@ -6,7 +6,7 @@ use understudy_sim::scenario::{
     Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, SpareMode, Stage,
 };
 use understudy_sim::time::SECOND;
-use understudy_sim::{Outcome, generate_scenario, run_scenario};
+use understudy_sim::{Outcome, generate_scenario, run_with_spinning_variant};
 
 use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{
@@ -62,6 +62,30 @@ fn spare_takes_over_from_an_outvoted_primary_whose_backup_cannot_claim() {
         assert_each(&outcomes, |it| !it.is_primary_damaged);
         assert_reconfigurations(&outcomes, 2);
         assert_freeze(&outcomes, 2_000);
+    }
+}
+
+#[test]
+fn outvoted_primary_waits_while_neither_follower_reaches_the_arbiter() {
+    for (host_count, damage, backup_milliseconds, spare_milliseconds) in [
+        (3, Fault::Drift, 25_000, 40_000),
+        (3, Fault::Drift, 40_000, 25_000),
+        (3, Fault::CrashProgram, 28_000, 28_000),
+        (4, Fault::Drift, 25_000, 25_000),
+    ] {
+        let faults = [
+            plan_fault(START, Backup, ARBITER_PARTITION, backup_milliseconds),
+            plan_fault(START, Spare, ARBITER_PARTITION, spare_milliseconds),
+            plan_fault(START + 3_000, Primary, damage, 0),
+        ];
+        let outcomes = run_variants(host_count, &faults, |scenario| {
+            let mode = &mut scenario.matches[0].spare_mode;
+            *mode = if *mode == SpareMode::Pages { SpareMode::Auto } else { *mode };
+        });
+        let outcome = outcomes.iter().find(|it| it.is_primary_damaged);
+        assert_eq!(outcome, None, "{host_count} hosts, {faults:?}");
+        // The first follower that reaches the arbiter ends the freeze.
+        assert_freeze(&outcomes, 32_000);
     }
 }
 
@@ -370,6 +394,40 @@ fn spare_takes_over_if_the_backup_fails_after_it_has_won_a_vote() {
     }
 }
 
+#[test]
+fn spare_takes_over_if_the_backup_fails_before_that_spare_has_answered() {
+    for failure in [Fault::Crash, Fault::Pause] {
+        for absence in [Fault::Pause, ISOLATION] {
+            let faults = [
+                plan_fault(START, Spare, absence, 2_000),
+                plan_fault(START + 100, Primary, Fault::Drift, 0),
+                plan_fault(START + 500, Backup, failure, 20_000),
+            ];
+            let outcomes = run_variants(3, &faults, |scenario| {
+                let plan = &mut scenario.matches[0];
+                plan.wakes_on_input = plan.spare_mode == SpareMode::Pages;
+                plan.spare_mode = SpareMode::Auto;
+            });
+            assert_each(&outcomes, |it| !it.is_primary_damaged);
+        }
+    }
+}
+
+#[test]
+fn spare_takes_over_if_the_backup_fails_while_that_spare_runs_the_disputed_step() {
+    let long_step =
+        Fault::ProlongTick { step_count: 1, step_duration: SECOND * 3 / 10, is_preempted: false };
+    let faults = [
+        plan_fault(START, Primary, Fault::Drift, 0),
+        plan_fault(START, Primary, long_step, 0),
+        plan_fault(START, Backup, long_step, 0),
+        plan_fault(START, Spare, long_step, 0),
+        plan_fault(START + 480, Backup, Fault::KillProcess, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+    assert_each(&outcomes, |it| !it.is_primary_damaged);
+}
+
 /// The race of seeds 500957 and 503447.
 #[test]
 fn vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages() {
@@ -416,7 +474,7 @@ fn backup_that_is_never_idle_takes_over_after_a_vote_on_memory() {
 #[test]
 fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
     for seed in [82_390, 126_278, 235_988, 785_075] {
-        if let Err(violation) = run_scenario(generate_scenario(seed)) {
+        if let Err(violation) = run_with_spinning_variant(generate_scenario(seed)) {
             panic!("seed {seed}: {violation}");
         }
     }
@@ -424,5 +482,5 @@ fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
 
 #[test]
 fn repair_uses_the_pages_of_a_second_spare_if_the_first_is_on_a_draining_host() {
-    run_scenario(generate_scenario(849_342)).unwrap();
+    run_with_spinning_variant(generate_scenario(849_342)).unwrap();
 }

@@ -51,7 +51,7 @@ fn vote_on_memory_waits_for_a_former_member() {
 #[test]
 fn vote_on_output_waits_for_a_former_member() {
     for (absent, fault, milliseconds) in
-        [(Backup, Fault::Pause, 1_500), (Primary, Fault::Pause, 1_500), (Backup, ISOLATION, 1_000)]
+        [(Backup, Fault::Pause, 2_000), (Primary, Fault::Pause, 2_000), (Backup, ISOLATION, 1_500)]
     {
         let faults = [
             plan_fault(FAILOVER_TIME, absent, fault, milliseconds),
@@ -64,7 +64,7 @@ fn vote_on_output_waits_for_a_former_member() {
 }
 
 #[test]
-fn vote_on_output_waits_1500_ms_for_a_member_that_has_crashed() {
+fn vote_on_output_waits_less_than_2_s_for_a_member_that_has_crashed() {
     for target in [Primary, Backup] {
         let faults = [
             plan_fault(FAILOVER_TIME, target, Fault::Crash, 0),

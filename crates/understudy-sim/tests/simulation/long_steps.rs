@@ -1,7 +1,7 @@
 //! Damage that makes one member finish a long step early.
 
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
-use understudy_sim::scenario::{Fault, PlannedFault, SpareMode, Stage, Target};
+use understudy_sim::scenario::{Fault, PlannedFault, SpareDamage, SpareMode, Stage, Target};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{START, aim_fault, plan_fault};
@@ -99,6 +99,17 @@ fn two_backups_that_spin_in_one_step_are_replaced_within_3_s() {
         aim_fault(Stage::ClaimSent, Spare, Fault::SpinProcess, 5_000),
     ];
     run_variants(4, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+}
+
+#[test]
+fn stopped_successor_of_a_spinning_backup_is_replaced_within_1500_ms() {
+    let stop = Fault::DamageSpare(SpareDamage::Stopped);
+    let faults = [
+        plan_fault(START, Backup, Fault::SpinProcess, 5_000),
+        aim_fault(Stage::ClaimSent, Spare, stop, 0),
+    ];
+    let outcomes = run_variants(4, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+    assert_freeze(&outcomes, 1_500);
 }
 
 /// The race of seeds 65042 and 778361.
@@ -239,4 +250,25 @@ fn unverified_copy_of_a_looping_primary_does_not_outvote_the_backup() {
         (plan.spare_mode, plan.memory_bytes) = (SpareMode::Replay, 64 << 20);
     });
     assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
+}
+
+/// The host of one follower is slower, so only that one is preempted.
+#[test]
+fn preempted_spare_does_not_support_a_primary_that_skips_a_long_step() {
+    let create_computation = |is_preempted| Fault::ProlongTick {
+        step_count: 1,
+        step_duration: 900 * MILLISECOND,
+        is_preempted,
+    };
+    for (preempted_target, other_target) in [(Backup, Spare), (Spare, Backup)] {
+        let faults = [
+            plan_fault(DAMAGE_TIME, Primary, Fault::Drift, 0),
+            plan_fault(DAMAGE_TIME, preempted_target, create_computation(true), 0),
+            plan_fault(DAMAGE_TIME, other_target, create_computation(false), 0),
+            // The run then continues until the vote has ended.
+            plan_fault(DAMAGE_TIME + 5_000, Primary, Fault::StallTransfers, 0),
+        ];
+        let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+        assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
+    }
 }

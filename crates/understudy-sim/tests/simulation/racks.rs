@@ -5,7 +5,7 @@ use understudy_sim::scenario::{
     Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareMode, Stage,
 };
 use understudy_sim::time::MILLISECOND;
-use understudy_sim::{Outcome, generate_scenario, run_scenario};
+use understudy_sim::{Outcome, generate_scenario, run_with_spinning_variant};
 
 use crate::plans::{ISOLATION, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_freeze, run_variants};
@@ -237,7 +237,7 @@ fn withdrawn_migration_does_not_name_the_spare_that_it_has_not_chosen() {
 
 #[track_caller]
 fn run_generated_scenario(seed: u64) {
-    assert_eq!(run_scenario(generate_scenario(seed)).err(), None);
+    assert_eq!(run_with_spinning_variant(generate_scenario(seed)).err(), None);
 }
 
 /// The spare drifts twice, so a repair copies to the rack of the backup, and its primary is partitioned.
@@ -288,23 +288,19 @@ fn claim_passes_over_a_spare_that_has_retired_for_a_command() {
     [322_227, 631_331, 645_215].into_iter().for_each(run_generated_scenario);
 }
 
-/// An open bug: the spare in the other rack fetches a file for longer than the vote waits for it.
+/// A short partition has delayed that fetch by a retransmission timeout.
 #[test]
-#[should_panic(expected = "SeparateRacks")]
 fn vote_waits_for_a_spare_in_another_rack_that_fetches_a_file() {
     run_generated_scenario(628_981);
 }
 
-/// An open bug, whose cause is not known. It involves no drift.
+/// Both spares run a slow tick, and that in the other rack would finish it 100 ms later.
 #[test]
-#[should_panic(expected = "SeparateRacks")]
 fn seed_420988_keeps_the_members_in_separate_racks() {
     run_generated_scenario(420_988);
 }
 
-/// An open bug: the host of a spare that has drifted twice is excluded, also for the repair that follows.
 #[test]
-#[should_panic(expected = "the members share a rack")]
 fn repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice() {
     let faults = [(0, Spare), (1_000, Spare), (2_000, Backup)]
         .map(|(delay, target)| plan_fault(SETTLED_TIME + delay, target, Fault::Drift, 0));

@@ -1,14 +1,21 @@
 //! The members that a failover has replaced. One that was only paused or partitioned returns as a spare,
 //! and may then be the only third replica that damage of the primary has not reached.
 
+use std::time::Duration;
+
 use understudy_protocol::ids::{AgentId, Step};
 use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
+use crate::detector::PeerHealth;
 use crate::replica::Replica;
+use crate::replica::environment::Environment;
 use crate::replica::role::RoleState;
-use crate::replica::timeouts::LOG_RETENTION;
+use crate::replica::timeouts::{
+    FORMER_MEMBER_RETURN_TIME, FORMER_MEMBER_VOTE_TIMEOUT, LOG_RETENTION,
+    MAX_FORMER_MEMBER_VOTE_TIMEOUT, STALL_TIMEOUT,
+};
 
 /// The bound on the former members of a primary. On overflow the newest is omitted.
 const MAX_FORMER_MEMBER_COUNT: usize = 4;
@@ -91,6 +98,17 @@ impl Replica {
     pub(super) fn list_former_member_steps(&self) -> impl Iterator<Item = Step> {
         (self.get_former_members().iter())
             .map(|member| member.independence_step.max(self.get_agreed_step()))
+    }
+
+    /// Returns the time for which a vote that holds output waits for the former members.
+    pub(super) fn get_former_member_timeout(&self, environment: &impl Environment) -> Duration {
+        let is_returning = (self.get_former_members().iter())
+            .any(|member| environment.get_health(member.agent) == PeerHealth::Alive);
+        let return_time = if is_returning { FORMER_MEMBER_RETURN_TIME } else { Duration::ZERO };
+        let copy_time = self.estimate_snapshot_time() - STALL_TIMEOUT;
+        (MAX_FORMER_MEMBER_VOTE_TIMEOUT + return_time)
+            .saturating_sub(copy_time)
+            .max(FORMER_MEMBER_VOTE_TIMEOUT)
     }
 
     /// Returns whether a former member could still return as the only voter.

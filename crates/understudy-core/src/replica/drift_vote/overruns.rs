@@ -26,6 +26,8 @@ pub(in crate::replica) struct OverrunDetector {
     overrun_start: Option<(Step, HostTime)>,
     /// The latest step that the backup had finished long before the local process.
     pub(super) lagging_step: Step,
+    /// The last step of the previous backup, if this one has exceeded the local time for it too.
+    skipped_step: Option<Step>,
     /// Whether the first local preemption was in such a step, which no third replica had shown to be long.
     is_preemption_unconfirmed: bool,
 }
@@ -46,7 +48,14 @@ impl Replica {
     }
 
     pub(super) fn detect_overrun(&mut self, now: HostTime) {
+        let overdue_step = self.find_shared_overdue_step();
         let RoleState::Primary(state) = &mut self.role else { return };
+        if overdue_step.is_some()
+            && (state.progress.get_stall_deadline(&self.execution, self.observing_since))
+                .is_some_and(|deadline| deadline <= state.progress.computing_at)
+        {
+            state.overrun_detector.skipped_step = overdue_step;
+        }
         if let Some(backup) = state.progress.get_acknowledgement()
             && !backup.was_interrupted
             && backup.executed_step > state.overrun_detector.finished_step
@@ -92,6 +101,26 @@ impl Replica {
         })
     }
 
+    /// Returns whether the output differs in a step that was long on two backups in turn, and short here.
+    fn has_skipped_long_step(&self) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        state
+            .progress
+            .drift_step
+            .is_some_and(|step| Some(step) <= state.overrun_detector.skipped_step)
+    }
+
+    /// Returns whether the preemption of a spare contradicts the backup. It shows only that the step is long.
+    pub(super) fn is_long_step_disputed(&self) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        self.preempted_step.is_some()
+            || self.find_overrun_start().is_some()
+            || state
+                .progress
+                .drift_step
+                .is_some_and(|step| step <= state.overrun_detector.lagging_step)
+    }
+
     /// Returns the verdict of a `vote` that has ended without a spare that confirms the backup.
     pub(super) fn decide_unconfirmed_vote<E>(
         &self,
@@ -109,6 +138,8 @@ impl Replica {
             _ if self.is_preemption_disputed() => takeover,
             Some(started_at) if context.is_due(started_at + timeout) => takeover,
             Some(_) => Verdict::Pending,
+            // The previous backup cannot vote if it was preempted, or has failed.
+            None if self.has_skipped_long_step() && !vote.is_repeated => takeover,
             None => Verdict::BackupDrifted,
         }
     }
