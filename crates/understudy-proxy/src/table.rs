@@ -11,6 +11,7 @@ use understudy_protocol::player::{MAX_SESSION_COUNT, SessionId};
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::HostTime;
 
+use crate::Forwarding;
 use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session, UdpPeer};
 
@@ -121,7 +122,7 @@ impl SessionTable {
             udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
             udp_listener.waiting_sources.retain(|_, sent_at| now - *sent_at < EVICTION_SILENCE);
             let (token, client_count) = (&forwarding.token, udp_listener.waiting_sources.len());
-            if self.evict_silent_client(now, udp_listener.sessions.values().copied())
+            if self.evict_silent_client(now, forwarding, udp_listener.sessions.values().copied())
                 || token.evict_half_closed_sessions(forwarding.port, client_count)
                 || token.request_eviction(forwarding.port)
             {
@@ -185,8 +186,29 @@ impl SessionTable {
             .count()
     }
 
-    /// Returns whether one of the sessions `keys` is evicted.
-    fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) -> bool {
+    /// Evicts one session for the next attempt of a client of `listener`. The permits omit the sessions of other
+    /// proxies, so only the refusal of a join shows that the match is full.
+    pub(crate) fn make_room_in_full_match(&mut self, now: HostTime, listener: &Listener) {
+        let forwarding = &listener.forwarding;
+        if let ListenerSocket::Udp(udp_listener) = &listener.socket
+            && self.evict_silent_client(now, forwarding, udp_listener.sessions.values().copied())
+        {
+            return;
+        }
+        forwarding.token.request_eviction(forwarding.port);
+    }
+
+    /// Returns whether one of the sessions `keys` is evicted. No client could use the permit of an expired token.
+    fn evict_silent_client(
+        &mut self,
+        now: HostTime,
+        forwarding: &Forwarding,
+        keys: impl Iterator<Item = usize>,
+    ) -> bool {
+        let expired_ids = forwarding.token.list_expired_player_ids(forwarding.port);
+        let keys = keys.filter(|&key| {
+            !expired_ids.contains(&self.sessions[key].connection.get_token().claims.player_id)
+        });
         let input_times = keys.filter_map(|key| match &self.sessions[key].peer {
             Peer::Udp(peer) => Some((peer.last_input_at, key)),
             _ => None,
@@ -205,9 +227,9 @@ impl SessionTable {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
+    use crate::SharedToken;
     use crate::tcp::{SEGMENT_BYTES, TcpPeer};
     use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
-    use crate::{Forwarding, SharedToken};
 
     #[test]
     fn evicts_a_silent_udp_client_of_another_worker() {
@@ -233,6 +255,19 @@ pub(crate) mod tests {
             session.check_eviction(now);
             assert!(!session.connection.accepts_inputs());
         }
+    }
+
+    #[test]
+    fn evicts_no_udp_client_whose_token_has_expired() {
+        let mut token = create_token(1, 1, 1);
+        token.claims.expires_at.0 = 1;
+        let (listen_address, token) = (([127, 0, 0, 1], 0).into(), SharedToken::new(token));
+        let (mut listener, source) =
+            Listener::bind_socket(Forwarding { listen_address, port: UDP_PORT, token }).unwrap();
+        let (mut table, now) = (SessionTable::default(), HostTime(0) + EVICTION_SILENCE);
+        table.find_udp_session(HostTime(0), (0, &mut listener), listen_address).unwrap();
+        assert!(table.find_udp_session(now, (0, &mut listener), source).is_none());
+        assert!(table.sessions[0].connection.accepts_inputs());
     }
 
     #[test]

@@ -91,6 +91,11 @@ impl TcpPeer {
         self.is_read_closed || self.has_update_end || self.has_client_closed()
     }
 
+    /// Returns whether the client has refused an update after the end of its stream, which the socket still has.
+    pub(crate) fn has_broken_pipe(&self) -> bool {
+        self.write_error.as_ref().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
+    }
+
     /// Returns whether the client is known to read no further update.
     fn has_client_closed(&self) -> bool {
         self.write_error.is_some() || self.client_state == Some(PeerSocketState::Closed)
@@ -172,8 +177,14 @@ impl TcpPeer {
             self.forward_inputs(connection, buffer)?;
         }
         self.idle_start.get_or_insert(now);
-        while connection.poll_event().is_some() {}
-        let is_stalled = self.is_stalled(now, connection.get_acknowledged_input_count());
+        let mut has_update = false;
+        while let Some(event) = connection.poll_event() {
+            has_update |= matches!(event, Event::Update(_));
+        }
+        self.progress.take_if(|_| connection.is_primary_silent(now));
+        // A complete stream is cut only for a program that writes, since that may wait for an error.
+        let is_stalled = self.is_stalled(now, connection.get_acknowledged_input_count())
+            && (has_update || !self.has_broken_pipe());
         let error = self.write_error.take_if(|_| is_stalled || !has_pending_upload(connection));
         error.map_or(Ok(false), Err)
     }
@@ -309,8 +320,8 @@ mod tests {
     const NOW: HostTime = HostTime(0);
 
     impl TcpPeer {
-        pub(crate) fn has_broken_pipe(&self) -> bool {
-            self.write_error.as_ref().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
+        pub(crate) fn has_received_fin(&self) -> bool {
+            self.is_read_closed
         }
 
         /// Gives the peer the state that the lookup of a client on another host leaves.

@@ -105,6 +105,17 @@ impl SharedToken {
         select_entry(&self.lock_entries(), port).has_capacity()
     }
 
+    /// Returns the player ids that have no unexpired token for `port`.
+    pub(crate) fn list_expired_player_ids(&self, port: Port) -> Vec<u64> {
+        let (entries, wall_time) = (self.lock_entries(), WallTime::from(SystemTime::now()));
+        let tokens = entries.iter().map(|entry| &entry.token);
+        let valid_ids = (tokens.clone())
+            .filter(|it| it.ports.contains(&port) && !it.claims.has_expired(wall_time))
+            .map(|it| it.claims.player_id);
+        let player_ids = tokens.map(|it| it.claims.player_id);
+        player_ids.filter(|&id| valid_ids.clone().all(|valid_id| valid_id != id)).collect()
+    }
+
     /// Returns the first result of `inspect_offers` among the valid tokens for `port`.
     fn find_offer<T>(
         &self,

@@ -9,7 +9,8 @@ use std::time::Duration;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use understudy_client::{
-    Clock, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer, get_wildcard_address,
+    Clock, CloseReason, DisconnectReason, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer,
+    get_wildcard_address,
 };
 use understudy_network::send_queue::count_queued_connections;
 use understudy_network::udp::{
@@ -400,7 +401,7 @@ impl Worker {
         }
         if let Peer::Tcp(peer) = &session.peer
             && peer.has_stalled_upload(now, &session.connection)
-            && !listener.has_session_capacity()
+            && (peer.has_broken_pipe() || !listener.has_session_capacity())
         {
             session.connection.flush_inputs();
         }
@@ -419,7 +420,13 @@ impl Worker {
             self.agent_bundler.queue_packet(destination.into(), packet, accepts_bundles);
         }
         let deadline = session.connection.get_next_deadline();
-        session.permit.take_if(|_| deadline.is_none());
+        if session.permit.take_if(|_| deadline.is_none()).is_some()
+            && session.connection.get_disconnect_reason()
+                == Some(&DisconnectReason::Closed(CloseReason::MatchFull))
+        {
+            self.table.make_room_in_full_match(now, listener);
+        }
+        let session = &mut self.table.sessions[key];
         session.update_closing_guard(now);
         let deadline = match deadline {
             _ if !is_drained && matches!(session.peer, Peer::Udp(_)) => {

@@ -49,7 +49,7 @@ const MAX_IDLE_CHECK_COUNT: u8 = 30;
 const MAX_GATEWAY_IDLE_CHECK_COUNT: u8 = 21;
 
 /// A UDP player or a gateway is disconnected after this many consecutive checks in which it had updates and
-/// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
+/// read none, or as a player was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
 /// back-pressure, also after the exit: the socket buffers of a proxy hide slow reads for minutes. A lasting gap in the inputs counts too.
 const MAX_STALLED_CHECK_COUNT: u8 = 15;
 
@@ -62,7 +62,8 @@ const STALLED_DELIVERY_CHECK_COUNT: u8 = 3;
 /// connection the program has reset.
 const BLOCKED_SENDER_BYTES: u64 = STREAM_WINDOW_BYTES / 4 * 3;
 
-/// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
+/// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players. The
+/// virtual kernel bounds that of a gateway, but the prefixes of short frames can take it beyond this.
 const MAX_SUSTAINED_BACKLOG_BYTES: u64 = 1 << 20;
 
 /// The cost of a packet, an input or a retransmission: a player gets 50,000 of them a second.
@@ -475,8 +476,8 @@ impl Link {
         let is_reader_stalled = must_read
             && match self.committed.update_length.saturating_sub(consumed_offset) {
                 0 => false,
-                1..=MAX_SUSTAINED_BACKLOG_BYTES => consumed_offset == self.checked_consumed_offset,
-                _ => true,
+                backlog if backlog > MAX_SUSTAINED_BACKLOG_BYTES && !is_gateway => true,
+                _ => consumed_offset == self.checked_consumed_offset,
             };
         let is_stalled = is_reader_stalled || is_input_stalled;
         self.checked_consumed_offset = consumed_offset;

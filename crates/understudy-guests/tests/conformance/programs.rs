@@ -25,6 +25,7 @@ define_tests! {
     timerfd: "timerfd.c",
     interval_timers: "interval_timers.c",
     posix_timers: "posix_timers.c",
+    many_timers: "many_timers.c",
 
     signalfd: "signalfd.c",
     temporary_signal_masks: "temporary_signal_masks.c",
@@ -39,6 +40,9 @@ define_tests! {
     exit_by_abort: "fatal_signal.c abort" => Signaled(6),
     exit_by_blocked_fault: "fatal_signal.c fault" => Signaled(11),
     exit_by_termination: "fatal_signal.c kill" => Signaled(15),
+    sigkill_to_the_process_stops_its_sender: "fatal_signal.c sigkill_process" => Signaled(9),
+    sigkill_to_another_thread_stops_its_sender: "fatal_signal.c sigkill_thread" => Signaled(9),
+    sigterm_without_a_handler_stops_its_sender: "fatal_signal.c sigterm" => Signaled(15),
 
     futex_operations: "futex_operations.c",
     mutexes: "mutexes.c",
@@ -151,4 +155,10 @@ fn unsupported_calls_fail_and_are_reported_once_by_name() {
         "writable shared mapping of a part of a file that is mapped twice",
     ];
     assert_eq!(transcript.unsupported_features, expected);
+}
+
+/// It has no native run, in which the signal could precede the wait.
+#[test]
+fn a_fatal_signal_goes_to_a_main_thread_that_waits_for_it() {
+    Guest::build_command("awaited_termination.c").run_repeatably(&Exited(0));
 }

@@ -21,6 +21,9 @@ use crate::open_file::{FileId, Object};
 use crate::readiness::{ERROR, READABLE, WRITABLE};
 use crate::transfer::MAX_CHUNK_BYTES;
 
+/// The bytes of the send buffer that Linux does not allow a Unix datagram to use.
+const UNIX_MESSAGE_OVERHEAD_BYTES: usize = 32;
+
 pub(super) fn is_broadcast(ip: IpAddr) -> bool {
     matches!(ip, IpAddr::V4(ip) if ip.is_broadcast() || ip == INTERFACE_BROADCAST)
 }
@@ -56,7 +59,10 @@ impl Kernel {
                 && socket.peer == Peer::Local(id)
             {
                 socket.peer = Peer::Closed;
-                self.wake_waiters(other, WRITABLE);
+                match self.machine_version >= MachineVersion::Third {
+                    true => self.notify_watchers(other, WRITABLE),
+                    false => self.wake_waiters(other, WRITABLE),
+                }
             }
         }
     }
@@ -80,6 +86,23 @@ impl Kernel {
             self.wake_waiters(id, WRITABLE);
             if let Peer::Local(peer) = peer {
                 self.notify_watchers(peer, WRITABLE);
+            } else if self.machine_version >= MachineVersion::Third {
+                self.notify_connected_senders(id);
+            }
+        }
+    }
+
+    /// Tells the Unix sockets that are connected to socket `id` if it has room for a datagram.
+    fn notify_connected_senders(&mut self, id: FileId) {
+        let receiver = self.get_socket(id);
+        if receiver.domain != Domain::Unix || !receiver.has_datagram_capacity() {
+            return;
+        }
+        for other in 0..self.files.get_end() {
+            if let Some(Object::Socket(socket)) = self.files.get_mut(other).map(|it| &it.object)
+                && socket.peer == Peer::Local(id)
+            {
+                self.notify_watchers(other, WRITABLE);
             }
         }
     }
@@ -211,11 +234,20 @@ impl Context<'_> {
     /// Reads all of `source` as one datagram, and passes it to `send`.
     pub(super) fn send_whole_source(
         &mut self,
+        source: Source<'_>,
+        send: impl FnOnce(&mut Self, &[u8]) -> SyscallResult<()>,
+    ) -> SyscallResult {
+        self.send_bounded_source(source, MAX_CHUNK_BYTES, send)
+    }
+
+    fn send_bounded_source(
+        &mut self,
         mut source: Source<'_>,
+        max_length: usize,
         send: impl FnOnce(&mut Self, &[u8]) -> SyscallResult<()>,
     ) -> SyscallResult {
         let length = source.get_length();
-        check_condition(length <= MAX_CHUNK_BYTES, EMSGSIZE)?;
+        check_condition(length <= max_length, EMSGSIZE)?;
         self.use_scratch(length, |context, scratch| {
             source.read_bytes(context.guest, &mut scratch[..length])?;
             send(context, &scratch[..length]).map(|()| length)
@@ -304,7 +336,11 @@ impl Context<'_> {
         }
         let name = Some(self.kernel.get_socket(id).local.clone())
             .filter(|name| *name != Address::Unix(ByteBuf::new()));
-        self.send_whole_source(source, |context, payload| {
+        let buffer_bytes = match self.kernel.machine_version >= MachineVersion::Third {
+            true => self.kernel.get_socket(id).get_send_capacity() - UNIX_MESSAGE_OVERHEAD_BYTES,
+            false => 0,
+        };
+        self.send_bounded_source(source, buffer_bytes.max(MAX_CHUNK_BYTES), |context, payload| {
             context.queue_datagram(receiver, Route { source: name, ..Route::default() }, payload)
         })
     }

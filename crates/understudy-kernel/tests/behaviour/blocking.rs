@@ -261,3 +261,28 @@ fn a_read_that_faults_writes_the_same_bytes_after_a_restore() {
     });
     assert_eq!(first, second);
 }
+
+#[test]
+fn a_full_unix_datagram_socket_notifies_its_connected_senders_at_a_read_or_a_close() {
+    for closes_receiver in [false, true] {
+        let mut machine = create_machine();
+        let [receiver, sender] = [(); 2]
+            .map(|()| run_syscall!(machine, SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+        let (address, payload) = ([AF_UNIX as u8, 0, 0, b'a'], [0u8; 200]);
+        assert_eq!(run_syscall!(machine, SYS_bind, receiver, address.as_ptr(), 4), 0);
+        assert_eq!(run_syscall!(machine, SYS_connect, sender, address.as_ptr(), 4), 0);
+        while run_syscall!(machine, SYS_write, sender, payload.as_ptr(), payload.len()) > 0 {}
+        let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+        let mut event = epoll_event { events: (EPOLLOUT | EPOLLET) as u32, u64: 0 };
+        run_syscall!(machine, SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, sender, &raw mut event);
+        let arguments = pack_arguments!(epoll, &raw mut event, 1, -1_i64);
+        assert_eq!(machine.attempt_syscall(THREAD, SYS_epoll_wait, arguments), BLOCKED);
+        if closes_receiver {
+            run_syscall!(machine, SYS_close, receiver);
+        } else {
+            machine.read_bytes(receiver, payload.len()).unwrap();
+        }
+        assert_eq!(drain_woken_threads(&mut machine), [THREAD]);
+        assert_eq!(machine.attempt_syscall(THREAD, SYS_epoll_wait, arguments), Outcome::Done(1));
+    }
+}

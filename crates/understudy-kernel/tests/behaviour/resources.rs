@@ -194,6 +194,23 @@ fn keeps_the_backlog_of_local_datagrams_out_of_the_encoded_state() {
 }
 
 #[test]
+fn a_unix_message_may_fill_the_send_buffer() {
+    const MAX_MESSAGE_BYTES: usize = (208 << 10) - 32;
+    for kind in [SOCK_DGRAM, SOCK_SEQPACKET] {
+        let mut machine = create_machine();
+        let mut pair = [0i32; 2];
+        run_syscall!(machine, SYS_socketpair, AF_UNIX, kind, 0, pair.as_mut_ptr());
+        let [writer, reader] = pair.map(i64::from);
+        let payload = Vec::from_iter((0..=MAX_MESSAGE_BYTES).map(|index| (index % 251) as u8));
+        let results = [MAX_MESSAGE_BYTES + 1, MAX_MESSAGE_BYTES]
+            .map(|length| run_syscall!(machine, SYS_write, writer, payload.as_ptr(), length));
+        assert_eq!(results, [-i64::from(EMSGSIZE), MAX_MESSAGE_BYTES as i64]);
+        machine.restore_kernel();
+        assert!(machine.read_bytes(reader, 1 << 20).unwrap() == payload[..MAX_MESSAGE_BYTES]);
+    }
+}
+
+#[test]
 fn a_connection_keeps_little_memory_after_an_upload_is_read() {
     for unread_bytes in [0, 1] {
         let mut machine = create_machine();

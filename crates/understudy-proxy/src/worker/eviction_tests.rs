@@ -1,18 +1,18 @@
-//! Evictions of a TCP client at a session limit of 1, with real sockets, virtual time and a scripted primary.
+//! Evictions of clients, with real sockets, virtual time and a scripted primary.
 
 use std::io::Write;
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::Instant;
 
 use socket2::SockRef;
-use understudy_client::{ConnectOptions, ConnectToken, Connection};
+use understudy_client::{CloseReason, ConnectOptions, ConnectToken, Connection};
 use understudy_protocol::ids::Epoch;
-use understudy_protocol::player::message::DataFlags;
+use understudy_protocol::player::message::{Close, DataFlags};
 use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketType, SessionKey};
 use understudy_protocol::player::stream::{Frame, STREAM_WINDOW_BYTES, StreamBuffer};
 
 use super::*;
-use crate::tokens::tests::{TCP_PORT, create_token};
+use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
 use crate::{Forwarding, SharedToken};
 
 const ITERATION_INTERVAL: Duration = Duration::from_millis(100);
@@ -109,6 +109,15 @@ impl Fixture {
         while self.now < end {
             self.now = self.now + ITERATION_INTERVAL;
             self.run_iteration();
+        }
+    }
+
+    /// Runs the worker without packets of the primary.
+    fn freeze_match(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now = self.now + ITERATION_INTERVAL;
+            self.worker.drive_session(self.now, 0);
         }
     }
 
@@ -246,4 +255,81 @@ fn the_upload_of_a_client_of_another_host_is_flushed_only_after_a_write_error() 
     fixture.wait_until(|it| matches!(&it.peer, Peer::Tcp(peer) if peer.has_broken_pipe()));
     fixture.run_for(EVICTION_SILENCE * 3 / 2);
     assert!(fixture.is_leaving());
+}
+
+/// Returns a worker below its session limit, whose client has closed behind a stalled upload and refused an update.
+fn create_upload_with_broken_pipe() -> Fixture {
+    let (mut fixture, mut client) = Fixture::connect_client(2);
+    fixture.stall_upload(&mut client);
+    drop(client);
+    fixture.wait_until(|it| matches!(&it.peer, Peer::Tcp(peer) if peer.has_received_fin()));
+    fixture.updates.push_frame(Frame::Message(b"update"));
+    fixture.wait_until(|it| matches!(&it.peer, Peer::Tcp(peer) if peer.has_broken_pipe()));
+    fixture
+}
+
+#[test]
+fn the_upload_of_a_closed_client_outlasts_a_freeze_and_a_busy_program() {
+    let mut fixture = create_upload_with_broken_pipe();
+    fixture.freeze_match(Duration::from_secs(40));
+    fixture.updates.push_frame(Frame::Message(b"update"));
+    fixture.run_for(Duration::from_secs(40));
+    assert!(!fixture.is_leaving(), "the upload is cut");
+    assert!(!fixture.get_session().connection.accepts_inputs(), "the upload is not flushed");
+    fixture.received_offset = WHOLE_STREAM_OFFSET;
+    fixture.run_for(ITERATION_INTERVAL);
+    assert!(fixture.is_leaving());
+}
+
+/// Returns whether the session leaves when a program writes after 40 s in which the primary has taken no input.
+fn write_after_stalled_flush() -> bool {
+    let mut fixture = create_upload_with_broken_pipe();
+    fixture.run_for(Duration::from_secs(40));
+    fixture.updates.push_frame(Frame::Message(b"update"));
+    fixture.run_for(ITERATION_INTERVAL);
+    fixture.is_leaving()
+}
+
+#[test]
+fn a_program_that_only_writes_learns_of_a_close_behind_an_unflushed_upload() {
+    assert!(write_after_stalled_flush());
+}
+
+#[test]
+#[should_panic(expected = "QC3: the upload is cut")]
+fn an_upload_that_the_primary_cannot_take_outlasts_a_late_write() {
+    assert!(!write_after_stalled_flush(), "QC3: the upload is cut");
+}
+
+#[test]
+fn a_join_that_a_full_match_refuses_evicts_a_silent_udp_client() {
+    let (salt, listen_address) = ([0; 16], ([127, 0, 0, 1], 0).into());
+    let sockets = [(); 3].map(|()| UdpSocket::bind(listen_address).unwrap());
+    let [primary, old_source, source] = sockets.each_ref().map(|it| it.local_addr().unwrap());
+    let token = ConnectToken { agents: vec![primary], ..create_token(1, 1, 10) };
+    let forwarding =
+        Forwarding { listen_address, port: UDP_PORT, token: SharedToken::new(token.clone()) };
+    let (listener, _) = Listener::bind_socket(forwarding).unwrap();
+    let (mut worker, _) = Worker::new(vec![listener], Duration::MAX).unwrap();
+    let now = HostTime(0) + EVICTION_SILENCE;
+    worker.table.find_udp_session(HostTime(0), (0, &mut worker.listeners[0]), old_source);
+    let session = worker.table.find_udp_session(now, (0, &mut worker.listeners[0]), source);
+    let (connection, key) =
+        (&mut session.unwrap().connection, SessionKey::derive_key(&token.secret, &salt));
+    *connection = Connection::new(now, token, &ConnectOptions::default(), salt).unwrap();
+    let header = PacketHeader {
+        packet_type: PacketType::Close,
+        match_id: None,
+        session_id: key.get_session_id(),
+        epoch: Epoch(1),
+        packet_number: 1,
+        identity: None,
+    };
+    let mut packet = [0; MAX_PACKET_BYTES];
+    let mut builder = PacketBuilder::new(&mut packet, &header);
+    builder.write_close(&Close { consumed_offset: 0, reason: CloseReason::MatchFull });
+    let length = builder.seal_packet(&key);
+    connection.handle_packet(now, primary, &mut packet[..length]);
+    worker.drive_session(now, 1);
+    assert!(!worker.table.sessions[0].connection.accepts_inputs());
 }

@@ -49,6 +49,19 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Returns whether `signal`, sent to `thread` or else to the process, has a receiver that it terminates.
+    pub fn is_signal_fatal(&self, signal: i32, thread: Option<ThreadId>) -> bool {
+        let action = self.task.signals.get_action(signal);
+        let bit = get_signal_bit(signal);
+        let receiver = self.task.threads.iterate_threads().find(|other| {
+            thread.is_none_or(|id| id == other.id) && get_accepted_signals(other) & bit != 0
+        });
+        // A receiver that blocks the signal waits for it in `sigtimedwait`.
+        !action.has_handler()
+            && !action.ignores_signal(signal)
+            && receiver.is_some_and(|receiver| receiver.signals.mask & bit == 0)
+    }
+
     /// Wakes other threads for the signals of the process that the current thread will not take.
     pub fn forward_process_signals(&mut self) {
         let mut pending = self.task.signals.pending.get_mask();

@@ -2,6 +2,8 @@
 
 use understudy_kernel::identity::PROCESS_ID;
 use understudy_kernel::{Errno, ThreadId};
+use understudy_protocol::log::MachineVersion;
+use understudy_protocol::program::ExitStatus;
 use zerocopy::IntoBytes;
 
 use super::{Action, Arguments, EINVAL, ESRCH, SUCCESS, SyscallResult};
@@ -189,6 +191,13 @@ impl Executor<'_> {
     ) -> SyscallResult {
         if record.number != 0 {
             check_signal(record.number as u64)?;
+            // Linux stops every thread when such a signal is sent, not when its receiver runs.
+            if self.task.machine_version >= MachineVersion::Third
+                && self.is_signal_fatal(record.number, thread)
+            {
+                self.exit_process(ExitStatus::Signaled(record.number as u8));
+                return Ok(Action::Continue);
+            }
             self.send_signal(record, thread)?;
         }
         SUCCESS

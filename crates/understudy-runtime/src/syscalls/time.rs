@@ -9,14 +9,15 @@ use super::{Action, Arguments, EINVAL, SUCCESS, SyscallResult};
 use crate::clock::{ClockKind, Deadline, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
 use crate::loader::vdso;
-use crate::signals::SignalRecord;
+use crate::signals::{MAX_QUEUED_SIGNAL_COUNT, SignalRecord};
 use crate::threads::{Wait, WaitKind};
 use crate::timers::{Timer, TimerId};
 
 /// `USER_HZ`.
 pub const CLOCK_TICKS_PER_SECOND: u64 = 100;
 
-/// The bound on timers. Beyond it `timer_create` returns `EAGAIN`.
+/// The bound on timers before `MachineVersion::Third`, which uses `RLIMIT_SIGPENDING` as Linux does. Beyond it
+/// `timer_create` returns `EAGAIN`.
 const MAX_TIMER_COUNT: usize = 1_024;
 const NANOSECONDS_PER_MICROSECOND: u64 = 1_000;
 
@@ -252,7 +253,9 @@ impl Executor<'_> {
             }
             _ => return Err(EINVAL),
         };
-        if self.task.timers.table.len() >= MAX_TIMER_COUNT || id == i32::MAX as u32 {
+        let is_third_version = self.task.machine_version >= MachineVersion::Third;
+        let max_count = if is_third_version { MAX_QUEUED_SIGNAL_COUNT } else { MAX_TIMER_COUNT };
+        if self.task.timers.table.len() >= max_count || id == i32::MAX as u32 {
             return Err(Errno(libc::EAGAIN));
         }
         self.memory.write_value(id_address, id)?;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use understudy_client::CloseReason;
 use understudy_protocol::gateway::{GATEWAY_PORT, create_gateway_claims};
-use understudy_protocol::ids::AgentId;
+use understudy_protocol::ids::{AgentId, PlayerIndex};
+use understudy_protocol::player::stream::StreamSender;
 use understudy_protocol::program::Port;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{ConnectToken, TokenClaims};
@@ -244,4 +245,20 @@ fn a_gateway_does_not_outvote_the_players() {
     world.players[1..3].iter_mut().for_each(|player| player.is_deaf = true);
     let timeout = Duration::from_secs(3);
     world.run_until(timeout, |world| world.backup.sessions.is_primary_unreachable(world.now));
+}
+
+#[test]
+fn keeps_a_gateway_that_reads_although_its_backlog_exceeds_1_mib() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    connect_gateway(&mut world);
+    let start = world.now;
+    let link = world.get_primary().sessions.links.get_mut(PlayerIndex(0)).unwrap();
+    for second in 1..40 {
+        let offset = second * 500_000;
+        link.updates = StreamSender::new(offset, offset);
+        (link.committed.update_length, link.idle_check_count) = (offset + (1_200 << 10), 0);
+        link.resume_checks(start + Duration::from_secs(second - 1));
+        link.handle_timeout(start + Duration::from_millis(1_000 * second + 200));
+    }
+    assert_eq!(link.leave_reason, None);
 }
