@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use understudy_arbiter::ListOptions;
-use understudy_core::placement::LIVENESS_RENEWAL_INTERVAL;
+use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, SATURATION_THRESHOLD};
 use understudy_operator::api::{HostInfo, HostState};
 use understudy_protocol::compatibility::has_same_protocols;
 use understudy_protocol::records::MatchRecord;
@@ -209,8 +209,12 @@ fn has_room(sources: &[&HostInfo], targets: &[&HostInfo]) -> bool {
     // Each match has its two members on different hosts.
     let slot_count: u128 =
         targets.iter().map(|host| match_count.min(host.replica_capacity.into())).sum();
+    let used_millicores = sum(sources, |host| host.cpu.map_or(0, |it| it.used_millicores.into()));
+    let capacity_millicores =
+        sum(targets, |host| host.cpu.map_or(0, |it| it.capacity_millicores.into()));
     match_count == 0
         || (slot_count >= 2 * match_count
+            && used_millicores as f64 <= SATURATION_THRESHOLD * capacity_millicores as f64
             && sum(targets, |host| host.memory_capacity_bytes)
                 >= sum(sources, |host| host.memory_reserved_bytes))
 }
@@ -287,6 +291,20 @@ mod tests {
         assert!(is_stranded(&[1, 2, 3], |host| host.replica_capacity = 2));
         assert!(is_stranded(&[1, 2, 3], |host| host.memory_capacity_bytes = 2));
         assert!(is_stranded(&[1, 2, 3], |host| host.state = HostState::Cordoned));
+    }
+
+    #[test]
+    fn needs_cpu_below_the_saturation_threshold_outside_every_rack() {
+        for (used_millicores, expected) in [(560, false), (570, true)] {
+            let cpu = understudy_operator::api::HostCpu {
+                capacity_millicores: 1_000,
+                used_millicores,
+                unavailable_millicores: 400,
+                busiest_shard_millicores: 0,
+                is_saturated: false,
+            };
+            assert_eq!(is_stranded(&[1, 2, 3], |host| host.cpu = Some(cpu)), expected);
+        }
     }
 
     /// Returns why the gate stays closed for one match of `memory_bytes` on the agents `agent_ids`.
