@@ -21,6 +21,8 @@ It retains that log for up to 15 s after the loss of a member. The rules of [TC1
 
 **A shorter wait.** The wait for held output had been cut from 2 s to 1.5 s, so that the snapshot of a large match meets P5 after it, and the absences in `vote_on_output_waits_for_a_former_member` with it.
 It is now 1.88 s, or 2.28 s while the host of that member is alive, less the estimated time of the snapshot, and at least 1.5 s. The test has its original absences again.
+A comparison of 20,000 seeds showed that players then report a new primary whose first output is held, so that a corrupt backup took over. A backup now ignores such reports during a first vote on its output:
+`reports_of_players_do_not_let_a_damaged_backup_end_a_vote`.
 
 **Open: held output waits only that long.** A paused member cannot be told from a crashed one. A wait of 15 s would freeze a nondeterministic program for that long after each crash of its primary,
 against P5. `vote_on_output_waits_for_a_former_member_that_returns_after_5_s` is expected to fail.

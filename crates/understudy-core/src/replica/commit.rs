@@ -147,7 +147,8 @@ impl Replica {
                 .progress
                 .predecessor_digest
                 .map(|(step, _)| step)
-                .filter(|step| *step > state.progress.verified_step),
+                .filter(|step| *step > state.progress.verified_step)
+                .or(state.progress.drift_step.filter(|_| context.now >= state.drift_repeats_until)),
             role: FollowerRole::Backup,
             pacing: Pacing::OnOutput,
             needs_answer,

@@ -116,7 +116,7 @@ impl Replica {
             Some("log_interrupted")
         } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline)) {
             Some(BACKUP_LAG_EVIDENCE)
-        } else if self.get_role() == Role::Backup
+        } else if self.should_use_player_reports()
             && self.sessions.is_primary_unreachable(context.now)
             && context.is_due(self.epoch_started_at + self.player_report_delay)
         {
@@ -131,6 +131,12 @@ impl Replica {
         } else {
             None
         }
+    }
+
+    /// Returns whether this is a backup whose output no first vote disputes. Such a vote holds the output of
+    /// a reachable primary too, and a takeover would decide it for this replica, which may be the damaged one.
+    fn should_use_player_reports(&self) -> bool {
+        matches!(&self.role, RoleState::Backup(state) if state.upstream.disputed_step.is_none())
     }
 
     /// Returns the time that this member leaves to the other, which has sealed. A primary that has not finished

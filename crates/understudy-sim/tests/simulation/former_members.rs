@@ -1,10 +1,10 @@
 //! Votes in which the only intact third replica is a member that a failover has replaced.
 
-use understudy_sim::Outcome;
-use understudy_sim::scenario::Target::{Backup, Primary, Spare};
-use understudy_sim::scenario::{Fault, MEBIBYTE, PlannedFault, SpareMode};
+use understudy_sim::scenario::Target::{Backup, Candidate, Primary, Spare};
+use understudy_sim::scenario::{Fault, MEBIBYTE, PlannedFault, SpareMode, Stage};
+use understudy_sim::{Outcome, generate_scenario, run_scenario};
 
-use crate::plans::{ISOLATION, plan_fault};
+use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_freeze, run_variants};
 
 /// The time of the fault that causes the failover.
@@ -157,4 +157,17 @@ fn two_former_members_outvote_a_damaged_primary_and_its_copy() {
         plan_fault(FAILOVER_TIME + 500, Backup, Fault::Pause, 3_000),
     ];
     assert_intact_primary(&run_with_one_spare((4, 4), 64, &faults));
+}
+
+/// The race of seed 201941. Players never hear the new primary, since its first output is held.
+#[test]
+fn reports_of_players_do_not_let_a_damaged_backup_end_a_vote() {
+    let faults = [
+        plan_fault(START, Primary, Fault::Crash, 0),
+        aim_fault(Stage::ClaimSent, Candidate, Fault::Drift, 0),
+    ];
+    assert_intact_primary(&run_with_one_spare((4, 4), 1, &faults));
+    for seed in [201_941, 215_651] {
+        assert_intact_primary(&[run_scenario(generate_scenario(seed)).unwrap()]);
+    }
 }
