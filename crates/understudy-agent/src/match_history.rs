@@ -100,6 +100,16 @@ mod tests {
     }
 
     #[test]
+    fn reads_an_archive_of_release_0_2_0() {
+        let fixture =
+            include_str!("../../understudy-arbiter/tests/arbiter/release_0_2_0/shard_0.txt");
+        let value = fixture.lines().find_map(|line| line.strip_prefix("understudy/history/moved "));
+        let archive = HistoryArchive::decode_record(value.unwrap().as_bytes()).unwrap();
+        let epochs: Vec<_> = archive.reports.iter().map(|report| report.epoch.0).collect();
+        assert_eq!(epochs, [1, 2, 3]);
+    }
+
+    #[test]
     fn a_report_with_measurements_replaces_one_without_in_either_order() {
         for [first, second] in [[0, 70], [70, 0]] {
             let mut history = vec![create_report(first)];

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -140,14 +141,28 @@ impl LocalEtcd {
 
     /// Raises the alarm `NOSPACE`, as an exhausted quota does. The cluster must not use TLS.
     pub fn raise_space_alarm(&self) -> io::Result<()> {
-        let address = self.members[0].client_url.trim_start_matches("http://");
         let body = r#"{"action":"ACTIVATE","memberID":1,"alarm":"NOSPACE"}"#;
-        let header =
-            format!("POST /v3/maintenance/alarm HTTP/1.0\r\nContent-Length: {}", body.len());
+        self.post_request("/v3/maintenance/alarm", body, "NOSPACE")
+    }
+
+    /// Stores `value` under `key`, with no key prefix. The cluster must not use TLS.
+    pub fn put_key(&self, key: &str, value: &str) -> io::Result<()> {
+        let [key, value] = [key, value].map(|text| BASE64_STANDARD.encode(text));
+        self.post_request(
+            "/v3/kv/put",
+            &format!(r#"{{"key":"{key}","value":"{value}"}}"#),
+            "revision",
+        )
+    }
+
+    /// Posts `body` to the JSON API of the first member, and fails unless the response has `expected_text`.
+    fn post_request(&self, path: &str, body: &str, expected_text: &str) -> io::Result<()> {
+        let address = self.members[0].client_url.trim_start_matches("http://");
+        let header = format!("POST {path} HTTP/1.0\r\nContent-Length: {}", body.len());
         let mut stream = std::net::TcpStream::connect(address)?;
         stream.write_all(format!("{header}\r\n\r\n{body}").as_bytes())?;
         let response = io::read_to_string(stream)?;
-        if response.contains("NOSPACE") { Ok(()) } else { Err(io::Error::other(response)) }
+        if response.contains(expected_text) { Ok(()) } else { Err(io::Error::other(response)) }
     }
 
     /// Returns the configuration of a client of all members.

@@ -4,5 +4,6 @@ mod builtin;
 mod conformance;
 mod etcd;
 mod race;
+mod release_0_2_0;
 mod shards;
 mod support;

@@ -26,7 +26,7 @@ impl StoredRecord for Sharded {
     }
 }
 
-async fn start_clusters(count: usize) -> Vec<LocalEtcd> {
+pub async fn start_clusters(count: usize) -> Vec<LocalEtcd> {
     let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
     try_join_all((0..count).map(|_| LocalEtcd::start_cluster(options.clone()))).await.unwrap()
 }
