@@ -27,5 +27,14 @@ Seconds that an idle server observed on a real cluster, with a failure timeout o
 
 **Cost.** A timer that is more than 0.1 s away can fire later by the length of a freeze, and the wall clock of an idle match then has to catch up too.
 
-**What remains.** A program still observes the first 0.5 s of a freeze. A backup cannot tell when its primary died between two keepalives, so a margin below 0.25 s loses idle time,
-and one below 0.5 s stops the clocks of a healthy match at each late keepalive. `an_idle_match_observes_at_most_100_ms_of_a_freeze` is expected to fail.
+## The first 0.5 s after a crash
+
+A backup cannot tell from keepalives when its primary died, but the failure detector can. Its clocks now stop 65 ms after it has begun a repair, unless a later append arrives.
+With default timeouts, an idle server observed 0.14 to 0.16 s of a freeze of 3 s in three runs and 0.51 s in one, against 0.55 s and 0.92 s. These times include the client's search for the new primary.
+
+**Test.** `an_idle_match_observes_at_most_100_ms_of_a_freeze`, which was expected to fail.
+
+**Cost.** After a freeze of over 0.1 s, a timer that was 0.1 to 0.5 s away fires up to 0.4 s later than before. Ticks of 16 Hz or more are still overdue when the match resumes.
+
+**What remains.** A program observes up to 0.5 s if `failure_timeout` is long, or if the backup fails. A primary keeps serving while it only suspects its backup, and nothing
+would set its clocks forward after a false suspicion, so an earlier stop there would lose idle time on every noisy link. `an_idle_match_observes_at_most_100_ms_of_a_freeze_without_its_backup` is expected to fail.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use understudy_core::clock::sample_wall_time;
 use understudy_protocol::time::{HostTime, WallTime};
 
 /// The least time over which the rate of the time stamp counter is measured.
@@ -26,6 +27,11 @@ pub fn read_host_time() -> HostTime {
 /// Returns `CLOCK_REALTIME`.
 pub fn read_wall_time() -> WallTime {
     SystemTime::now().into()
+}
+
+/// Returns the value that `CLOCK_REALTIME` had at the recent time `now`.
+pub(crate) fn read_wall_time_at(now: HostTime) -> WallTime {
+    sample_wall_time(now, read_host_time, read_wall_time)
 }
 
 /// A reading of the host clock, and of the time stamp counter just after it.

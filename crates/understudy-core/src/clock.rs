@@ -15,8 +15,30 @@ const MAX_WAKE_UP_LATENCY: Duration = Duration::from_millis(1);
 /// The wall clock corrects its error by one part in this many of the elapsed guest time.
 const WALL_SLEW_DIVISOR: u64 = 50;
 
+/// The wall clock keeps a lead of up to this. Following the noise of its samples back would make a relative
+/// timeout end early on that clock.
+const WALL_LEAD_TOLERANCE: Duration = Duration::from_micros(20);
+
 /// The monotonic clock at step 1. Programs subtract intervals from it, so it is not zero.
 pub(crate) const INITIAL_TIME: GuestTime = GuestTime(3_600_000_000_000);
+
+/// Returns the wall time of the host at the recent time `now`. A preemption between the reads of the two clocks
+/// repeats them.
+pub fn sample_wall_time(
+    now: HostTime,
+    read_host_time: impl Fn() -> HostTime,
+    read_wall_time: impl Fn() -> WallTime,
+) -> WallTime {
+    const MAX_ATTEMPT_COUNT: u32 = 4;
+    let mut attempt_count = 0;
+    loop {
+        let (start, wall_time, end) = (read_host_time(), read_wall_time(), read_host_time());
+        attempt_count += 1;
+        if end - start <= WALL_LEAD_TOLERANCE / 2 || attempt_count == MAX_ATTEMPT_COUNT {
+            return WallTime(wall_time.0.saturating_sub(end.0.saturating_sub(now.0)));
+        }
+    }
+}
 
 /// The clocks of one match.
 #[derive(Debug, Clone)]
@@ -114,6 +136,16 @@ impl MatchClock {
         self.recent_computation += Duration::from_nanos(cpu_nanoseconds);
     }
 
+    /// Returns the lag of the wall clock that computation has caused.
+    pub fn get_computation_lag_milliseconds(&self) -> u16 {
+        self.computation_lag_nanoseconds.div_ceil(1_000_000).try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Adopts that lag from the leader, so that a takeover continues to make it up.
+    pub fn set_computation_lag_milliseconds(&mut self, milliseconds: u16) {
+        self.computation_lag_nanoseconds = u64::from(milliseconds) * 1_000_000;
+    }
+
     /// Returns the header of the next record. Its time never passes `next_timer`.
     pub fn sample_header(
         &mut self,
@@ -132,9 +164,10 @@ impl MatchClock {
         let max_slew = (time.0 - self.latest.time.0) / WALL_SLEW_DIVISOR;
         let actual = wall_time.0.saturating_sub(now.0.saturating_sub(self.anchor.0));
         let recovered = self.computation_lag_nanoseconds.min(time.0 - self.latest.time.0);
-        let wall_time = WallTime(
-            actual.clamp(unslewed - max_slew, unslewed.saturating_add(max_slew + recovered)),
-        );
+        let is_ahead = WallTime(unslewed) - WallTime(actual) > WALL_LEAD_TOLERANCE;
+        let earliest = if is_ahead { unslewed - max_slew } else { unslewed };
+        let wall_time =
+            WallTime(actual.clamp(earliest, unslewed.saturating_add(max_slew + recovered)));
         self.recent_computation = self.recent_computation.min(lateness);
         let dropped = match lateness > MAX_RECOVERED_LATENESS {
             true => std::mem::take(&mut self.recent_computation).as_nanos() as u64,
@@ -152,6 +185,8 @@ impl MatchClock {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     const TICK: Duration = Duration::from_millis(30);
@@ -199,6 +234,37 @@ mod tests {
             if tick_index % 60 > 6 {
                 assert_eq!(header.wall_time, WALL_START + elapsed);
             }
+        }
+    }
+
+    #[test]
+    fn a_timeout_does_not_end_early_on_the_wall_clock_after_delayed_clock_reads() {
+        let (mut clock, host_time) = (MatchClock::new(HostTime(0), WALL_START), Cell::new(0));
+        for index in 1..100 {
+            let (previous, now) = (clock.latest, HostTime(0) + index * TICK);
+            let [queue_nanoseconds, read_nanoseconds] =
+                [[0, 0], [300_000, 40], [30_000, 5_000], [0, 400_000]][index as usize % 4];
+            host_time.set(now.0 + queue_nanoseconds);
+            let read_delay = Cell::new(read_nanoseconds);
+            let read_wall_time =
+                || WallTime(WALL_START.0 + host_time.replace(host_time.get() + read_delay.take()));
+            let wall_time = sample_wall_time(now, || HostTime(host_time.get()), read_wall_time);
+            let header = clock.sample_header(now, wall_time, Some(previous.time + TICK));
+            assert_eq!(header.wall_time - previous.wall_time, TICK, "index = {index}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "ZC5: the wall clock lags")]
+    fn slow_ticks_that_take_most_of_the_time_leave_a_bounded_lag_in_the_wall_clock() {
+        let mut clock = MatchClock::new(HostTime(0), WALL_START);
+        let (mut elapsed, mut timer) = (Duration::ZERO, INITIAL_TIME);
+        for tick_index in 0..600 {
+            let cpu_time = Duration::from_millis(if tick_index % 10 == 0 { 600 } else { 0 });
+            clock.record_computation(cpu_time.as_nanos() as u64);
+            (elapsed, timer) = (elapsed + cpu_time + TICK, timer + TICK);
+            let lag = WALL_START + elapsed - sample_at(&mut clock, elapsed, timer).wall_time;
+            assert!(lag < Duration::from_secs(2), "ZC5: the wall clock lags by {lag:?}");
         }
     }
 

@@ -128,6 +128,8 @@ pub struct Append<'a> {
     pub lease: LeaseTerm,
     /// The monotonic time that the match has reached on the leader. An idle match has no record with it.
     pub match_time: GuestTime,
+    /// The lag of the wall clock of the match that its computation has caused.
+    pub computation_lag_milliseconds: u16,
 }
 
 /// What waits for the records of an [`Append`].

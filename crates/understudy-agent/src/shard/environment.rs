@@ -21,7 +21,7 @@ use understudy_protocol::time::{HostTime, WallTime};
 use understudy_supervisor::StepChannel;
 
 use super::peer_outbox::{Destination, PeerOutbox, encode_channel};
-use crate::clock::read_wall_time;
+use crate::clock::read_wall_time_at;
 use crate::host::Host;
 use crate::match_store::QueueReservation;
 use crate::membership::Membership;
@@ -76,6 +76,7 @@ impl HostStateCache {
 }
 
 pub(super) struct ShardEnvironment<'a> {
+    pub now: HostTime,
     pub host: &'a Host,
     pub host_states: &'a HostStateCache,
     pub match_id: MatchId,
@@ -102,7 +103,7 @@ impl PacketSink for ShardEnvironment<'_> {
 
 impl Environment for ShardEnvironment<'_> {
     fn get_wall_time(&self) -> WallTime {
-        read_wall_time()
+        read_wall_time_at(self.now)
     }
 
     fn get_health(&self, agent: AgentId) -> PeerHealth {

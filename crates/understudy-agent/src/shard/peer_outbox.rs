@@ -227,6 +227,7 @@ mod tests {
             role: FollowerRole::Backup,
             lease: LeaseTerm { requested_at: HostTime(u64::MAX), duration: Duration::MAX },
             match_time: GuestTime(u64::MAX),
+            computation_lag_milliseconds: u16::MAX,
         };
         let (replica, body) = (ReplicaId(u64::MAX), PeerBody::Append(append));
         let message =

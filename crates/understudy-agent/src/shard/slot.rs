@@ -220,6 +220,7 @@ impl Slot {
         let mut deadline = self.replica.advance_state(
             now,
             &mut ShardEnvironment {
+                now,
                 host,
                 host_states,
                 match_id,

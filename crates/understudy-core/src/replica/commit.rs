@@ -154,6 +154,7 @@ impl Replica {
             needs_answer,
             min_lease_duration,
             match_time,
+            computation_lag_milliseconds: self.clock.get_computation_lag_milliseconds(),
         };
         state.progress.send_appends(context, channel, &leader);
         if !state.is_configuration_acknowledged()
@@ -219,6 +220,7 @@ impl Replica {
             needs_answer: false,
             min_lease_duration: self.get_min_lease_duration(context.now),
             match_time: self.get_match_time(context.now),
+            computation_lag_milliseconds: self.clock.get_computation_lag_milliseconds(),
         };
         for spare in &mut self.spares.spares {
             let is_responsive = spare.is_responsive();

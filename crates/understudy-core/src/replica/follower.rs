@@ -67,6 +67,7 @@ pub(super) struct LeaderState<'a> {
     /// The shortest lease to ask for.
     pub min_lease_duration: Duration,
     pub match_time: GuestTime,
+    pub computation_lag_milliseconds: u16,
 }
 
 #[derive(Debug)]
@@ -545,6 +546,7 @@ impl FollowerProgress {
                 duration: duration.max(leader.min_lease_duration),
             },
             match_time: leader.match_time,
+            computation_lag_milliseconds: leader.computation_lag_milliseconds,
         };
         let mut has_sent = false;
         while let Some((offset, fragment)) = self.sender.take_fragment(leader.log) {

@@ -23,6 +23,10 @@ use super::timeouts::{
 };
 use crate::clock::MatchClock;
 
+/// The clocks of a backup stop this long after it has begun to suspect its primary, which by default is within
+/// 100 ms of a crash. The next tick of 16 Hz or more is then overdue.
+const CLOCK_REPAIR_TIMEOUT: Duration = Duration::from_millis(65);
+
 /// A grant lasts longer than its lease by one part in this many, which covers unequal clock rates.
 const CLOCK_RATE_MARGIN_DIVISOR: u32 = 100;
 
@@ -54,6 +58,9 @@ pub(super) struct Replay {
     pub backlog: Backlog,
     /// The arrival and the `match_time` of the latest append.
     leader_time: Option<(HostTime, GuestTime)>,
+    computation_lag_milliseconds: u16,
+    /// Since when this backup has been preparing a takeover.
+    repair_started_at: Option<HostTime>,
     content_fetch: ContentFetch,
     /// The agent from which the latest fetch has failed.
     failed_source: Option<AgentId>,
@@ -85,6 +92,7 @@ impl Replay {
         self.committed_step = self.committed_step.max(append.committed_step);
         self.retained_step = self.retained_step.max(append.retained_step);
         self.leader_time = Some((now, append.match_time));
+        self.computation_lag_milliseconds = append.computation_lag_milliseconds;
         self.can_wait = append.urgency == AppendUrgency::Backlog;
         upstream.is_reconfiguring = append.urgency == AppendUrgency::Reconfiguration;
         self.receiver.receive_fragment(append.offset, append.fragment);
@@ -153,8 +161,17 @@ impl Replica {
             replay.receiver.queue.discard_record();
         }
         // The latest record or the snapshot may have arrived long after its clock sample.
-        if let Some((reached_at, time)) = self.role.get_replay().and_then(|it| it.leader_time) {
-            self.clock.set_stop_time(reached_at, reached_at + CLOCK_SILENCE_TIMEOUT);
+        if let Some(replay) = self.role.get_replay_mut()
+            && let Some((reached_at, time)) = replay.leader_time
+        {
+            replay.repair_started_at =
+                self.stage.is_repairing().then(|| replay.repair_started_at.unwrap_or(context.now));
+            // A later append shows that the primary is alive.
+            let repair_stop = (replay.repair_started_at.filter(|&it| it > reached_at))
+                .map_or(HostTime(u64::MAX), |started_at| started_at + CLOCK_REPAIR_TIMEOUT);
+            self.clock
+                .set_stop_time(reached_at, repair_stop.min(reached_at + CLOCK_SILENCE_TIMEOUT));
+            self.clock.set_computation_lag_milliseconds(replay.computation_lag_milliseconds);
             self.clock.advance_to_time(reached_at, time);
             // The clocks of the leader may stand still.
             self.clock.rewind_to_time(reached_at, time + CLOCK_PAUSE_TIMEOUT);

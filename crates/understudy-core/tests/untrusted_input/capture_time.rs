@@ -1,4 +1,4 @@
-//! The time that a start spends on the declared paths and the system index.
+//! The time that a start spends on the declared paths and the system index, and that a slow step omits.
 
 use std::cell::Cell;
 
@@ -32,4 +32,42 @@ fn the_wall_clock_skips_the_capture_and_no_later_file_request() {
         cluster.run_round();
         assert_eq!(LATEST_WALL_TIME.take(), WallTime(1 << 60) + DELAY);
     }
+}
+
+thread_local!(static STEP_CPU_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+
+fn run_measured_step(record: &Record<'_>) -> Vec<u8> {
+    LATEST_WALL_TIME.set(LATEST_WALL_TIME.get().max(record.header.wall_time));
+    let mut status = create_status(record);
+    status.measurement.cpu_nanoseconds = STEP_CPU_TIME.get().as_nanos() as u64;
+    let mut bytes = encode_value(&status);
+    encode_into(&Output::Listening(PORT), &mut bytes);
+    bytes
+}
+
+#[test]
+fn a_new_primary_continues_to_make_up_the_wall_time_of_slow_steps() {
+    const SLOW_STEP_DURATION: Duration = Duration::from_millis(200);
+    let mut cluster = Cluster::start_match(
+        run_measured_step,
+        SpareMode::Replay,
+        Mutator::new(Target::Nothing, 0),
+    );
+    cluster.run_for(Duration::from_millis(300));
+    // The wall clock of the match stays behind that of the hosts.
+    cluster.wall_offset = Duration::from_secs(100);
+    STEP_CPU_TIME.set(SLOW_STEP_DURATION);
+    for _ in 0..15 {
+        cluster.run_for(4 * TICK_DURATION);
+        cluster.skip_time(SLOW_STEP_DURATION);
+    }
+    STEP_CPU_TIME.set(Duration::ZERO);
+    let old_primary = cluster.find_replica(Role::Primary).unwrap().get_id();
+    cluster.request_migration(Role::Primary);
+    cluster.run_for(Duration::from_millis(300));
+    assert_ne!(cluster.find_replica(Role::Primary).unwrap().get_id(), old_primary);
+    let start = LATEST_WALL_TIME.get();
+    cluster.run_for(Duration::from_millis(500));
+    let advance = LATEST_WALL_TIME.get() - start;
+    assert!(advance > Duration::from_millis(900), "{advance:?}");
 }

@@ -252,6 +252,11 @@ impl Cluster {
         self.slots.iter_mut().for_each(|slot| slot.replica.record_clock_pause(self.now));
     }
 
+    /// Advances the time without running a replica.
+    pub fn skip_time(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+    }
+
     pub fn run_for(&mut self, duration: Duration) {
         for _ in 0..duration.div_duration_f32(ROUND_DURATION) as u32 {
             self.now = self.now + ROUND_DURATION;

@@ -2,7 +2,7 @@
 
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
-use understudy_sim::scenario::{Fault, MEBIBYTE, PlannedFault, Scenario, SpareMode};
+use understudy_sim::scenario::{Fault, MEBIBYTE, PlannedFault, Scenario, SpareMode, Target};
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, StoredRecord, run_scenario};
 
@@ -186,12 +186,21 @@ fn copy_of_an_idle_match_keeps_its_clock() {
 }
 
 #[test]
-#[should_panic(expected = "UH5")]
 fn an_idle_match_observes_at_most_100_ms_of_a_freeze() {
+    assert_clocks_omit_freeze(Primary);
+}
+
+#[test]
+#[should_panic(expected = "UH5")]
+fn an_idle_match_observes_at_most_100_ms_of_a_freeze_without_its_backup() {
+    assert_clocks_omit_freeze(Backup);
+}
+
+fn assert_clocks_omit_freeze(target: Target) {
     const FREEZE: u64 = 5_000;
     let faults = vec![
         plan_fault(2_900, Primary, Fault::ArbiterOutage, FREEZE + 100),
-        plan_fault(3_000, Primary, Fault::Crash, FREEZE),
+        plan_fault(3_000, target, Fault::Crash, FREEZE),
         plan_fault(11_000, Primary, Fault::Pause, 1),
     ];
     for seed in 0..SEED_COUNT {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
-use understudy_core::clock::MatchClock;
+use understudy_core::clock::{MatchClock, sample_wall_time};
 use understudy_core::overload::OverloadMonitor;
 use understudy_protocol::codec::{DecodeError, encode_into};
 use understudy_protocol::files::{FileRequest, FileResult};
@@ -259,14 +259,16 @@ impl LocalRunner {
         if let Some(due_time) = self.get_due_time() {
             self.wait_for_time(due_time);
         }
+        let started_at = self.get_host_time();
         let wall_time = match self.options.uses_real_time {
-            true => WallTime::from(SystemTime::now()),
+            true => {
+                sample_wall_time(started_at, || self.get_host_time(), || SystemTime::now().into())
+            }
             false => VIRTUAL_START_TIME + self.get_elapsed_time(),
         };
         let is_starting = self.options.measures_computation
             && self.transcript.status.step != Step(0)
             && self.transcript.listening_ports.len() < self.port_count;
-        let started_at = self.get_host_time();
         self.clock.record_computation(self.status.measurement.cpu_nanoseconds);
         let header = self.clock.sample_header(started_at, wall_time, self.status.get_time_limit());
         let is_due = |interval: Option<u64>| {
