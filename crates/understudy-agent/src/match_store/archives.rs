@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::runtime::Handle;
@@ -42,6 +42,11 @@ const READ_FAILURE_PERIOD: Duration = Duration::from_secs(30);
 /// is then aborted, whatever its own hang timeout.
 const FINAL_STEP_TIMEOUT: Duration =
     Duration::from_secs(ProgramSpec::DEFAULT_HANG_TIMEOUT_SECONDS as u64);
+
+/// The time in which a final export must finish after its process has stopped answering.
+const RESUMED_EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The part of that time after which a process that does not answer fails the export.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// The bound on the archives of running matches that are in memory. Further exports wait.
 static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -249,10 +254,22 @@ impl ExportAttempt<'_> {
         tokio::select! {
             biased;
             result = &mut export => return result,
-            () = hang.notified() => ensure!(self.is_process_shared, ProcessHang),
+            () = hang.notified() => self.stall.notify_one(),
         }
-        self.stall.notify_one();
-        export.await
+        // The process may only be paused, and may have the only copy of the files.
+        let wait_for_further_hang = async {
+            tokio::time::sleep(PAUSE_TIMEOUT).await;
+            // The first report can be from before the process has resumed.
+            hang.notified().await;
+            hang.notified().await;
+        };
+        tokio::select! {
+            biased;
+            result = export => result,
+            _ = tokio::time::timeout(RESUMED_EXPORT_TIMEOUT, wait_for_further_hang), if !self.is_process_shared => {
+                bail!(ProcessHang)
+            }
+        }
     }
 
     /// Syncs `archive` and the directory, and gives the archive its final name.
@@ -539,6 +556,37 @@ mod tests {
         assert!(
             archive.entries().unwrap().any(|entry| *entry.unwrap().path_bytes() == *b"tmp/score")
         );
+    }
+
+    #[tokio::test]
+    async fn a_final_export_outlasts_a_pause_of_its_process() {
+        check_export_of_paused_process(false).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the match process hangs")]
+    async fn a_final_export_outlasts_a_pause_of_5_minutes() {
+        check_export_of_paused_process(true).await;
+    }
+
+    async fn check_export_of_paused_process(is_pause_long: bool) {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), ": > /tmp/score".into()]);
+        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        runner.run_to_exit(Duration::from_secs(60)).unwrap();
+        let port = runner.get_process().snapshots.clone();
+        let process_id = Pid::from_raw(port.get_process_id() as i32).unwrap();
+        kill_process(process_id, Signal::STOP).unwrap();
+        let mut export = tokio::spawn(store.export_files(MatchId(1), ReplicaId(3), port));
+        // The end of the match is recorded without waiting for the process.
+        timeout(Duration::from_secs(60), store.wait_for_export(MatchId(1))).await.unwrap().unwrap();
+        if is_pause_long && let Ok(result) = timeout(Duration::from_secs(300), &mut export).await {
+            result.unwrap().unwrap();
+        }
+        kill_process(process_id, Signal::CONT).unwrap();
+        export.await.unwrap().unwrap();
+        assert!(store.get_directory(MatchId(1)).join(format_archive_name(ReplicaId(3))).exists());
     }
 
     #[tokio::test]
