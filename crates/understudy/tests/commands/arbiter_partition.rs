@@ -101,6 +101,26 @@ fn an_agent_without_the_arbiter_exits_once_its_members_are_replaced() {
     }
 }
 
+#[test]
+fn an_agent_without_the_arbiter_exits_once_its_matches_have_ended() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s --drain-timeout 1s");
+    let (mut agent, relay) = restart_behind_relay(&cluster);
+    cluster.start_match("one", "--primary-host host-3 --backup-host host-2");
+    cluster.start_match("two", "--primary-host host-2 --backup-host host-3");
+    // No host is left to which the members could move.
+    cluster.run_command("host drain host-1");
+    drop(relay);
+    for name in ["one", "two"] {
+        assert_eq!(cluster.read_json(&format!("match stop {name}"))["exit_status"]["exited"], 7);
+    }
+    agent.send_signal(Signal::TERM);
+    agent.wait_for_log("replica removed");
+    agent.wait_for_exit();
+    for name in ["one", "two"] {
+        assert!(cluster.run_command(&format!("match logs {name}")).ends_with("end\n"));
+    }
+}
+
 /// Runs `match start` with `options`, then `inject_fault`, and returns the error of the command.
 fn read_start_error(cluster: &TestCluster, options: &str, inject_fault: impl FnOnce()) -> String {
     let arguments = format!("match start --name one --udp 7000 {options} -- ./counter handling");
