@@ -298,6 +298,11 @@ impl Membership {
         self.work.shared.lock_placement().admits_pinned_match(memory_bytes)
     }
 
+    /// Returns whether the compatibility class of this host has one rack for new matches, and another has several.
+    pub fn is_class_confined_to_rack(&self) -> bool {
+        self.work.shared.lock_placement().is_class_confined_to_rack()
+    }
+
     /// Returns whether the compatibility class of this host refuses new matches, or will soon.
     pub fn is_capacity_low(&self) -> bool {
         self.work.shared.lock_placement().is_capacity_low()

@@ -180,6 +180,10 @@ impl Node {
         if host.membership.get_local_record().is_cordoned {
             return Err(refuse("cordoned"));
         }
+        // An agent of an earlier release does not check this before it forwards a start.
+        if !descriptor.is_pinned && host.membership.is_class_confined_to_rack() {
+            return Err(refuse("in a compatibility class that has only one rack"));
+        }
         // Placement has admitted any other match already.
         if descriptor.is_pinned {
             self.wait_for_pinned_cpu().await?;

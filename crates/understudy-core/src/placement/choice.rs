@@ -149,6 +149,13 @@ impl Placement {
         admits_match(&hosts, memory_bytes) && has_memory_after_rack_loss(&hosts, memory_bytes)
     }
 
+    /// Returns whether a new match on this host would have both members in one rack, although another
+    /// compatibility class spans several.
+    pub fn is_class_confined_to_rack(&self) -> bool {
+        !has_two_open_racks(&self.list_running_hosts(self.list_compatible_hosts()))
+            && self.list_running_classes().any(|class| has_two_open_racks(&class))
+    }
+
     /// Returns why this host lacks the CPU for a new match that the operator has placed on it.
     pub fn find_pinned_cpu_shortage(&self) -> Option<CpuShortage> {
         if refuses_new_match(self.get_local_host().get_reported_load().cpu) {
@@ -216,7 +223,11 @@ impl Placement {
     /// Returns the hosts that may take a new match, of the classes that admit one.
     fn list_admitting_hosts(&self, memory_bytes: u64) -> Vec<(&Host, PeerHealth)> {
         let mut admitting_hosts = Vec::new();
-        for mut class in self.list_running_classes() {
+        let mut classes: Vec<_> = self.list_running_classes().collect();
+        if classes.iter().any(|class| has_two_open_racks(class)) {
+            classes.retain(|class| has_two_open_racks(class));
+        }
+        for mut class in classes {
             let running_hosts: Vec<_> = class.iter().map(|&(host, _)| host).collect();
             class.retain(|(host, _)| Purpose::Primary.allows_host(host));
             if has_room_for_pair(&class, memory_bytes)
@@ -372,6 +383,12 @@ impl Placement {
             (!host.is_connected(), is_rack_avoided, host.lacks_cpu(), is_avoided)
         })
     }
+}
+
+/// Returns whether those of `hosts` that may take new matches are in at least two racks.
+fn has_two_open_racks(hosts: &[(&Host, PeerHealth)]) -> bool {
+    let mut hosts = hosts.iter().filter(|(host, _)| Purpose::Primary.allows_host(host));
+    hosts.next().is_some_and(|(first, _)| hosts.any(|(host, _)| host.rack_key != first.rack_key))
 }
 
 /// Returns whether two of `hosts` have room for a member, in different racks unless there is only one.

@@ -239,3 +239,20 @@ fn second_spare_goes_to_the_rack_with_the_fewest_replicas_of_its_match() {
     let mut fleet = Fleet::new(create_records(6, 3), 1);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [4, 5]);
 }
+
+#[test]
+fn a_class_in_one_rack_gets_no_match_while_another_class_spans_racks() {
+    // Hosts 0 and 3 are the upgraded rack, and the others are full.
+    for (cordoned_hosts, expected) in [(&[][..], &[][..]), (&[1, 4], &[0, 3])] {
+        let mut records = create_records(6, 3);
+        for host in [1, 2, 4, 5] {
+            records[host].compatibility_class = "other".into();
+            records[host].replica_capacity = 0;
+            records[host].is_cordoned = cordoned_hosts.contains(&host);
+        }
+        let mut fleet = Fleet::new(records, 1);
+        assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), expected);
+        assert_eq!(fleet.placements[0].is_class_confined_to_rack(), expected.is_empty());
+        assert!(!fleet.placements[1].is_class_confined_to_rack());
+    }
+}
