@@ -24,6 +24,17 @@ pub struct HostStatus {
     pub is_unreachable_for_players: bool,
     /// The shards of the arbiter that answer the host.
     pub shard_access: ShardAccess,
+    /// Present while a repair on the host finds no memory.
+    pub memory_request: Option<MemoryRequest>,
+}
+
+/// A request that a host move members away, until a repair fits beside the remaining ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryRequest {
+    /// The agent of that host.
+    pub agent: AgentId,
+    /// The memory that the repair needs.
+    pub memory_bytes: u64,
 }
 
 /// Two sets of arbiter shards. Bit N of each stands for shard N.
@@ -46,6 +57,7 @@ impl HostStatus {
             is_unusable: record.fault.is_some(),
             is_unreachable_for_players: false,
             shard_access: ShardAccess::default(),
+            memory_request: None,
         }
     }
 }

@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_protocol::heartbeat::{
-    Heartbeat, HeartbeatBody, HeartbeatReport, HostStatus, PlayerReport,
+    Heartbeat, HeartbeatBody, HeartbeatReport, HostStatus, MemoryRequest, PlayerReport,
 };
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
@@ -68,6 +68,7 @@ pub struct PeerReport {
 pub struct Detector {
     local_record: HostRecord,
     local_load: HostLoad,
+    memory_request: Option<MemoryRequest>,
     base_timeout: Duration,
     intervals: Intervals,
     clock: ActiveClock,
@@ -98,6 +99,7 @@ impl Detector {
         Self {
             local_record,
             local_load: HostLoad::default(),
+            memory_request: None,
             base_timeout,
             intervals: Intervals::from_timeout(base_timeout),
             clock: ActiveClock::new(now),
@@ -120,6 +122,11 @@ impl Detector {
     /// Sets the load that heartbeats announce.
     pub fn set_load(&mut self, load: HostLoad) {
         self.local_load = load;
+    }
+
+    /// Sets the request that heartbeats announce.
+    pub fn set_memory_request(&mut self, request: Option<MemoryRequest>) {
+        self.memory_request = request;
     }
 
     /// Records which shards of the arbiter answer, for heartbeats to announce. The driver calls it several times a second.
@@ -154,6 +161,7 @@ impl Detector {
         HostStatus {
             is_unreachable_for_players: self.player_reports.is_penalized(self.polled_at),
             shard_access: self.shard_monitor.get_access(),
+            memory_request: self.memory_request,
             ..HostStatus::new(&self.local_record, self.local_load)
         }
     }

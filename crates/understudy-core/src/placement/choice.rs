@@ -115,6 +115,10 @@ impl Placement {
         }
         let mut random = self.random.fork();
         let candidates = self.list_replica_candidates(now, request);
+        if request.purpose == Purpose::Backup && candidates.is_empty() {
+            self.record_memory_shortage(now, request);
+            return None;
+        }
         if request.purpose == Purpose::SecondSpare {
             return sample_by_capacity(&mut random, &candidates)
                 .map(|it| it.record.identity.clone());

@@ -43,6 +43,7 @@ use self::imbalance::ImbalanceTracker;
 pub use self::rebalance::{MovableMember, RebalanceAdvice};
 use self::rebalance_schedule::RebalanceSchedule;
 pub use self::refusal::{RefusalReason, find_refusal_reason};
+use self::repair_memory::MemoryShortage;
 pub use self::repair_memory::choose_evicted_spares;
 pub use self::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::{Detector, PeerHealth, PeerReport};
@@ -93,6 +94,7 @@ pub struct Placement {
     observed_agents: Vec<AgentId>,
     /// Until when a choice of a backup is presumed to be one of a burst of repairs.
     repairs_end_at: HostTime,
+    memory_shortage: Option<MemoryShortage>,
     rebalance_schedule: RebalanceSchedule,
     imbalance: ImbalanceTracker,
     random: fastrand::Rng,
@@ -117,6 +119,7 @@ impl Placement {
             cell_chooser: CellChooser::default(),
             observed_agents: Vec::new(),
             repairs_end_at: now,
+            memory_shortage: None,
             rebalance_schedule: RebalanceSchedule::new(now),
             imbalance: ImbalanceTracker::default(),
             random: fastrand::Rng::with_seed(seed),
@@ -221,6 +224,7 @@ impl Placement {
         if self.update_partners() {
             detector.set_partners(now, self.list_partners());
         }
+        detector.set_memory_request(self.get_memory_request(now));
         self.observe_hosts(now, detector.get_local_status(), detector.list_reports());
     }
 

@@ -187,7 +187,7 @@ impl Placement {
 
     /// Returns the partners among which the load is balanced. A host that keeps failing is none of
     /// them, since its next failure would freeze every match that had moved to it. Nor is a host that
-    /// players or links cannot reach, or one that cannot reach the arbiter.
+    /// players or links cannot reach, one that cannot reach the arbiter, or one that frees memory for a repair.
     fn list_open_partners(&self, now: HostTime) -> Vec<&Host> {
         let total_count: usize = self.list_partner_hosts().map(|it| it.count_failures(now)).sum();
         let keeps_failing = |host: &Host| {
@@ -196,7 +196,9 @@ impl Placement {
                 && count * (self.partners.len() - 1)
                     >= REPEATED_FAILURE_FACTOR * (total_count - count)
         };
+        let deficits: BTreeMap<_, _> = self.list_memory_deficits().collect();
         self.list_partner_hosts()
+            .filter(|host| !deficits.contains_key(&host.get_agent()))
             .filter(|host| {
                 host.report.and_then(|it| it.status).is_none_or(|it| !it.is_unreachable_for_players)
             })
@@ -216,6 +218,12 @@ impl Placement {
         random: &mut fastrand::Rng,
         members: &'a [MovableMember],
     ) -> Option<(Move<'a>, Option<Relief>)> {
+        let deficits = self.list_memory_deficits().filter(|&(agent, _)| agent == self.local_agent);
+        if let Some((_, missing_bytes)) = deficits.min()
+            && let Some(chosen) = self.choose_move_for_repair(now, members, missing_bytes)
+        {
+            return Some((chosen, None));
+        }
         let allows_relief = self.rebalance_schedule.allows_relief(now);
         let draw = random.f64() * self.partners.len() as f64;
         let moves = self.list_moves(now, random, members).into_iter().filter_map(|candidate| {
@@ -237,6 +245,29 @@ impl Placement {
         let best =
             moves.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(.., chosen)| chosen)
+    }
+
+    /// Returns the change of roles of the largest member, if such moves can free `missing_bytes`. The
+    /// member becomes a spare, which the repair that has requested the memory can end.
+    fn choose_move_for_repair<'a>(
+        &'a self,
+        now: HostTime,
+        members: &'a [MovableMember],
+        missing_bytes: u64,
+    ) -> Option<Move<'a>> {
+        let (local, targets) = (self.get_local_host(), self.list_open_partners(now));
+        let moves = members.iter().enumerate().filter_map(|(member_index, member)| {
+            let (peer, name) = (self.hosts.get(&member.peer)?, member.spare_host.as_ref()?);
+            let target = *targets.iter().find(|host| host.record.identity.name == *name)?;
+            let candidate = Move { member_index, member, local, peer, spare: Some(target), target };
+            let keeps_racks = target.rack_key != peer.rack_key || local.rack_key == peer.rack_key;
+            (keeps_racks && peer.is_connected() && candidate.is_possible()).then_some(candidate)
+        });
+        let movable_bytes =
+            moves.clone().map(|it| it.member.memory_bytes).fold(0, u64::saturating_add);
+        let is_useful = (1..=movable_bytes).contains(&missing_bytes)
+            && self.rebalance_schedule.allows_role_change(now, true);
+        moves.max_by_key(|it| it.member.memory_bytes).filter(|_| is_useful)
     }
 
     /// Every pause of a partner adds primaries to this host, and only its own pause or a move takes

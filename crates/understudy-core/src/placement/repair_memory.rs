@@ -1,12 +1,96 @@
 //! The memory for the repair of one match, which the mean request of admission does not ensure.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use understudy_protocol::ids::MatchId;
+use understudy_protocol::heartbeat::MemoryRequest;
+use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::HostLoad;
+use understudy_protocol::time::HostTime;
 
 use super::host::Host;
-use super::{PlacementRequest, Purpose};
+use super::{Placement, PlacementRequest, Purpose};
+
+/// A repair requests memory once it has searched for this time, and until it has not for as long.
+const SHORTAGE_DELAY: Duration = Duration::from_millis(500);
+
+/// The time after which a request goes to a random host, if the asked one has freed nothing.
+const SHORTAGE_PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A repair on this host for which members of other matches leave no memory.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct MemoryShortage {
+    request: MemoryRequest,
+    first_search_at: HostTime,
+    latest_search_at: HostTime,
+    /// The least memory that the asked host has lacked, and since when.
+    missing_bytes: u64,
+    progressed_at: HostTime,
+}
+
+/// Returns the memory of members that must leave `host` before a repair of `memory_bytes` fits.
+fn count_missing_bytes(host: &Host, memory_bytes: u64) -> u64 {
+    let load = host.get_reported_load();
+    let member_bytes = load.memory_bytes.saturating_sub(load.spare_memory_bytes);
+    member_bytes.saturating_add(memory_bytes).saturating_sub(host.record.memory_capacity_bytes)
+}
+
+impl Placement {
+    /// Chooses the partner that should free memory for `request`, which has found no host. Of several
+    /// such repairs, the smallest goes first.
+    pub(super) fn record_memory_shortage(&mut self, now: HostTime, request: &PlacementRequest) {
+        let memory_bytes = request.memory_bytes;
+        let previous = self.memory_shortage.filter(|it| now - it.latest_search_at < SHORTAGE_DELAY);
+        let hosts: Vec<_> = (self.list_partner_hosts())
+            .filter(|host| {
+                host.is_heard()
+                    && host.is_connected()
+                    && Purpose::MigratedBackup.allows_host(host)
+                    && host.record.memory_capacity_bytes >= memory_bytes
+            })
+            .map(|host| (count_missing_bytes(host, memory_bytes), host.get_agent()))
+            .collect();
+        // If some host has the memory, the search has failed for another reason.
+        let Some(&best) = hosts.iter().min().filter(|best| best.0 > 0) else { return };
+        let ((missing_bytes, agent), progressed_at) = match previous {
+            Some(previous) if previous.request.memory_bytes < memory_bytes => return,
+            Some(previous) => match hosts.iter().find(|it| it.1 == previous.request.agent) {
+                Some(&asked) if asked.0 < previous.missing_bytes => (asked, now),
+                Some(&(_, agent)) if now - previous.progressed_at < SHORTAGE_PROGRESS_TIMEOUT => {
+                    ((previous.missing_bytes, agent), previous.progressed_at)
+                }
+                Some(_) => (hosts[self.random.usize(..hosts.len())], now),
+                None => (best, now),
+            },
+            None => (best, now),
+        };
+        self.memory_shortage = Some(MemoryShortage {
+            request: MemoryRequest { agent, memory_bytes },
+            first_search_at: previous.map_or(now, |it| it.first_search_at),
+            latest_search_at: now,
+            missing_bytes,
+            progressed_at,
+        });
+    }
+
+    /// Returns the request that the heartbeats of this host should announce. Without the arbiter it
+    /// makes none, since its member may have been replaced, and could not claim an epoch.
+    pub fn get_memory_request(&self, now: HostTime) -> Option<MemoryRequest> {
+        let shortage =
+            self.memory_shortage.filter(|_| self.get_local_host().lost_shard_mask == 0)?;
+        (shortage.latest_search_at - shortage.first_search_at >= SHORTAGE_DELAY
+            && now - shortage.latest_search_at < SHORTAGE_DELAY)
+            .then_some(shortage.request)
+    }
+
+    /// Returns the hosts from which partners request memory, each with the memory of the members that must leave.
+    pub(super) fn list_memory_deficits(&self) -> impl Iterator<Item = (AgentId, u64)> {
+        self.list_partner_hosts().filter(|host| host.is_heard()).filter_map(|host| {
+            let MemoryRequest { agent, memory_bytes } = host.report?.status?.memory_request?;
+            Some((agent, count_missing_bytes(self.hosts.get(&agent)?, memory_bytes)))
+        })
+    }
+}
 
 /// Returns whether two of `hosts` have `memory_bytes` free after the loss of any rack that leaves two
 /// hosts. The spare of a new match then finds a host, and reserves the memory for its repair.

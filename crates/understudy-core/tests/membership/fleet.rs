@@ -42,6 +42,8 @@ pub struct Fleet {
     pub reported_hosts: Vec<usize>,
     /// The access to the arbiter that each host announces.
     pub shard_accesses: Vec<ShardAccess>,
+    /// Whether the hosts offer the memory of their spares to repairs.
+    pub reports_spare_memory: bool,
     /// The CPU of each host without matches. By default the hosts report none.
     pub idle_cpu: Vec<CpuLoad>,
     /// The transfers that host 1 reports to be receiving.
@@ -67,6 +69,7 @@ impl Fleet {
             unstable_hosts: Vec::new(),
             reported_hosts: Vec::new(),
             shard_accesses: vec![ShardAccess::default(); records.len()],
+            reports_spare_memory: false,
             idle_cpu: vec![CpuLoad::default(); records.len()],
             now: HostTime(0),
             records,
@@ -105,6 +108,9 @@ impl Fleet {
         for load in &mut loads {
             let count = load.primary_count + load.backup_count + load.spare_count;
             load.memory_bytes = u64::from(count) * MATCH_MEMORY_BYTES;
+            if self.reports_spare_memory {
+                load.spare_memory_bytes = u64::from(load.spare_count) * MATCH_MEMORY_BYTES;
+            }
             // The shards of a host are equally busy.
             let millicores = load.cpu.shard_millicores / load.cpu.shard_count.max(1);
             load.cpu.busiest_shard_millicores = millicores;
@@ -117,7 +123,10 @@ impl Fleet {
     pub fn exchange_heartbeats(&mut self, elapsed: Duration) {
         self.now = self.now + elapsed;
         let loads = self.compute_loads();
+        let memory_requests: Vec<_> =
+            self.placements.iter().map(|it| it.get_memory_request(self.now)).collect();
         let get_status = |host: usize| HostStatus {
+            memory_request: memory_requests[host],
             is_unreachable_for_players: self.reported_hosts.contains(&host),
             shard_access: self.shard_accesses[host],
             ..HostStatus::new(&self.records[host], loads[host])

@@ -1,6 +1,7 @@
 //! The memory for the repair of a match that is far larger than the mean.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_core::detector::{PeerHealth, PeerReport};
 use understudy_core::placement::{Placement, PlacementRequest, Purpose, choose_evicted_spares};
@@ -10,6 +11,7 @@ use understudy_protocol::records::HostLoad;
 use understudy_protocol::time::HostTime;
 
 use crate::create_records;
+use crate::fleet::{Fleet, MATCH_MEMORY_BYTES};
 
 /// Returns the placement of host 0. Each host has 100 bytes of memory, and one of `counts`: its
 /// primaries, backups and spares, of 1 byte each.
@@ -93,7 +95,83 @@ fn evicts_the_smallest_spares_that_suffice() {
     }
 }
 
-/// A known failure; see `journal/bugs/K17-memory-for-a-repair.md`.
+/// Returns 6 hosts with the memory of 40 matches each, and about 10 members on each.
+fn create_busy_fleet() -> Fleet {
+    let mut records = create_records(6, 6);
+    records.iter_mut().for_each(|record| record.memory_capacity_bytes = 40 * MATCH_MEMORY_BYTES);
+    let mut fleet = Fleet::new(records, 1);
+    fleet.reports_spare_memory = true;
+    fleet.start_matches(5, 6);
+    (0..1_200).for_each(|_| _ = run_rebalancers(&mut fleet));
+    fleet
+}
+
+/// Lets 100 ms pass, and returns the number of moves.
+fn run_rebalancers(fleet: &mut Fleet) -> usize {
+    fleet.exchange_heartbeats(Duration::from_millis(100));
+    let mut move_count = 0;
+    for host in 0..fleet.records.len() {
+        let Some((match_index, advice)) = fleet.advise_move(host, &[]) else { continue };
+        fleet.move_member(match_index, host, advice.target.agent.0 as usize);
+        fleet.placements[host].complete_move(fleet.now, &advice);
+        move_count += 1;
+    }
+    move_count
+}
+
+/// Lets host 0 search for the memory of `match_count` matches, for up to `second_count` seconds. Returns
+/// the chosen host and the number of moves.
+fn search_repair_host(
+    fleet: &mut Fleet,
+    match_count: u64,
+    second_count: u64,
+) -> (Option<u64>, usize) {
+    let request = PlacementRequest {
+        purpose: Purpose::Backup,
+        memory_bytes: match_count * MATCH_MEMORY_BYTES,
+        avoid_racks: vec![],
+        exclude_agents: vec![],
+    };
+    let mut move_count = 0;
+    let host = (0..10 * second_count).find_map(|_| {
+        move_count += run_rebalancers(fleet);
+        fleet.placements[0].choose_host(fleet.now, &request)
+    });
+    (host.map(|it| it.agent.0), move_count)
+}
+
+#[test]
+fn members_of_other_matches_leave_a_host_for_a_repair_that_finds_no_memory() {
+    let mut fleet = create_busy_fleet();
+    let (host, move_count) = search_repair_host(&mut fleet, 38, 3);
+    assert!(host.is_some() && move_count <= 10, "{host:?} after {move_count} moves");
+    fleet.assert_distinct_racks();
+    fleet.exchange_heartbeats(Duration::from_secs(1));
+    assert_eq!(fleet.placements[0].get_memory_request(fleet.now), None);
+}
+
+#[test]
+fn a_repair_requests_memory_from_another_host_if_the_first_cannot_move_its_members() {
+    let mut fleet = create_busy_fleet();
+    for placed in fleet.matches.iter_mut().filter(|it| it.primary != 5 && it.backup != 5) {
+        placed.spare = None;
+    }
+    assert_eq!(search_repair_host(&mut fleet, 40, 120).0, Some(5));
+}
+
+#[test]
+fn no_member_moves_for_a_repair_that_exceeds_every_capacity() {
+    assert_eq!(search_repair_host(&mut create_busy_fleet(), 41, 10), (None, 0));
+}
+
+#[test]
+fn no_member_moves_for_a_host_without_the_arbiter() {
+    let mut fleet = create_busy_fleet();
+    (fleet.shard_accesses[0].lost_mask, fleet.shard_accesses[1].stable_mask) = (1, 1);
+    assert_eq!(search_repair_host(&mut fleet, 38, 3), (None, 0));
+}
+
+/// A known failure, since the moves of many members can take over 3 s; see `journal/bugs/K17-memory-for-a-repair.md`.
 #[test]
 #[should_panic(expected = "no host has the memory")]
 fn repairs_a_large_match_whose_spare_is_lost_after_small_members_have_filled_the_hosts() {
