@@ -114,7 +114,9 @@ impl Replica {
             Some("replica_silent")
         } else if self.is_log_interrupted(context) {
             Some("log_interrupted")
-        } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline)) {
+        } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline))
+            || self.was_backup_preempted_late()
+        {
             Some(BACKUP_LAG_EVIDENCE)
         } else if self.should_use_player_reports()
             && self.sessions.is_primary_unreachable(context.now)

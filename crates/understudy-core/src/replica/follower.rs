@@ -93,6 +93,8 @@ pub(super) struct FollowerProgress {
     pub preceding_winner_count: u8,
     /// The differing output digest of the previous backup, which was replaced before a spare had answered.
     pub predecessor_digest: Option<(Step, OutputDigest)>,
+    /// The step of its first report of a preemption, and for how long after the local process it has computed.
+    pub preemption_lag: Option<(Step, Duration)>,
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
@@ -147,6 +149,7 @@ impl FollowerProgress {
             is_vote_winner: false,
             preceding_winner_count: 0,
             predecessor_digest: None,
+            preemption_lag: None,
             drift_step: None,
             memory_drift_step: None,
             memory_verified_step: None,
@@ -417,6 +420,9 @@ impl FollowerProgress {
             return;
         };
         let Some(local) = execution.find_step(acknowledgement.executed_step) else { return };
+        if acknowledgement.was_preempted {
+            self.preemption_lag.get_or_insert((local.step, self.computing_at - local.finished_at));
+        }
         let log_digest = log.find_position(local.step).map(|position| position.digest);
         if local.digest == acknowledgement.digest && log_digest == Some(acknowledgement.log_digest)
         {

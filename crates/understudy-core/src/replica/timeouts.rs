@@ -82,6 +82,9 @@ pub(super) const CRASH_COMPUTATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A process computes if its host has seen it run this recently. One sample can find it in a page fault.
 pub(super) const COMPUTATION_VALIDITY: Duration = from_milliseconds(200);
 
+/// A backup that is preempted within this time after the end of the step on the primary is only slower.
+pub(super) const MIN_PREEMPTION_LAG: Duration = from_milliseconds(200);
+
 /// A spare has stalled much earlier if its host sees the process blocked after this long in one step.
 pub(super) const BLOCKED_STEP_TIMEOUT: Duration = from_milliseconds(50);
 

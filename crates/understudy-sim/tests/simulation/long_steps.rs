@@ -272,3 +272,29 @@ fn preempted_spare_does_not_support_a_primary_that_skips_a_long_step() {
         assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
     }
 }
+
+/// The backup is preempted before its stall deadline, or while its replacement waits for the arbiter.
+#[test]
+fn primary_that_shortens_a_long_step_does_not_overwrite_a_preempted_backup_and_its_spare() {
+    let create_computation = |milliseconds: u64, is_preempted| Fault::ProlongTick {
+        step_count: 1,
+        step_duration: milliseconds * MILLISECOND,
+        is_preempted,
+    };
+    for (step_milliseconds, outage_milliseconds) in [(1_000, 2_000), (330, 0)] {
+        let computation = create_computation(step_milliseconds, true);
+        let faults = [
+            plan_fault(DAMAGE_TIME, Primary, Fault::Drift, 0),
+            plan_fault(DAMAGE_TIME, Backup, computation, 0),
+            plan_fault(DAMAGE_TIME, Spare, computation, 0),
+            plan_fault(DAMAGE_TIME + 250, Primary, Fault::ArbiterOutage, outage_milliseconds),
+            // The run then continues until the vote has ended.
+            plan_fault(DAMAGE_TIME + 7_000, Primary, Fault::StallTransfers, 0),
+        ];
+        let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+        assert!(
+            outcomes.iter().all(|it| !it.is_primary_damaged),
+            "the damaged state has won: {faults:?}"
+        );
+    }
+}

@@ -14,7 +14,8 @@ use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::{
     COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CONFIRMED_COMPUTATION_TIMEOUT,
-    CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE, SILENCE_TIMEOUT, STALL_TIMEOUT,
+    CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE, MIN_PREEMPTION_LAG, SILENCE_TIMEOUT,
+    STALL_TIMEOUT,
 };
 
 /// The state of a primary whose backup has long finished its running step.
@@ -67,6 +68,19 @@ impl Replica {
         }
         let last_deadline = deadline + get_computation_timeout(has_crashed, true);
         Some((backup.computing_at + STALL_TIMEOUT).clamp(deadline, last_deadline))
+    }
+
+    /// Returns whether the first backup to run a step was preempted long after this primary had finished it.
+    /// It then counts as lagging, so that a spare runs that step too. A snapshot would overwrite that spare.
+    pub(in crate::replica) fn was_backup_preempted_late(&self) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        state
+            .progress
+            .preemption_lag
+            .is_some_and(|(step, lag)| lag >= MIN_PREEMPTION_LAG && Some(step) > state.overdue_step)
+            && self.preempted_step.is_none()
+            && !self.is_preemption_disputed()
+            && self.list_voters().any(Spare::is_responsive)
     }
 
     /// Returns the last step of the previous backup, if this one holds its record too and has not run it.
