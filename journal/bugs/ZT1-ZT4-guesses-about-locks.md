@@ -11,8 +11,4 @@
 
 **Cost.** A wrong guess costs two more detections of a spin.
 
-**Open, of ZC4.** A lock that is built on a condition variable is still starved if its owner blocks only under it, since the futex does not show that the lock was taken back. Yields without that evidence
-fixed it, and caused ZT2 and ZT4. `a_polled_lock_with_a_condition_variable_is_free_for_other_threads` is marked `should_panic`.
-
-**Open.** A thread that sleeps between calls of `sem_trywait` never gets a semaphore that another polls, since nothing shows that it waits. Reversing the guess periodically
-would break the locks for which it is right. `a_polled_semaphore_is_free_for_a_thread_that_sleeps_between_attempts` is marked `should_panic`.
+**Superseded.** These fixes left locks on condition variables and waiters that sleep starved, and caused ZK1 to ZK6. See [trials and handoffs](ZK1-ZK6-trials-and-handoffs.md).

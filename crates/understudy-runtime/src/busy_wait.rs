@@ -36,9 +36,6 @@ const MAX_ROUND_NANOSECONDS: u64 = 16_000;
 /// The rounds after which a thread counts as waiting for a descriptor.
 const POLLING_ROUND_COUNT: u64 = 3;
 
-/// These rounds take 65 ms, which is longer than the wait for a tick.
-const CONTENDED_ROUND_COUNT: u64 = 4_096;
-
 /// The bound on the scale: a round costs 2 ms at most.
 const MAX_SCALE_EXPONENT: u32 = 7;
 /// The tighter bound on the scale of clock reads, which a tick that follows the wait also pays.
@@ -120,11 +117,6 @@ impl BusyWait {
     /// Returns whether the thread appears to wait for a descriptor.
     pub fn is_polling(&self) -> bool {
         self.round_count >= POLLING_ROUND_COUNT
-    }
-
-    /// Returns whether the latest round has made a polling loop so long that it may wait for a lock.
-    pub fn has_become_contended(&self) -> bool {
-        self.round_count >= CONTENDED_ROUND_COUNT && self.round_count.is_power_of_two()
     }
 
     /// Returns the cost of the next clock read.

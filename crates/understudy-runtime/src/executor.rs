@@ -179,9 +179,18 @@ impl<'a> Executor<'a> {
                 self.task.clock.advance_to(timer.max(GuestTime(now.0 + SYSCALL_NANOSECONDS)));
                 continue;
             }
+            let sweep_time = self.get_next_sweep_time();
+            if sweep_time.is_some_and(|time| time <= now) {
+                self.task.threads.record_progress();
+                continue;
+            }
             let wakes_on_input = self.get_kernel().wakes_on_input();
             if next_timer.is_some() || wakes_on_input || !self.task.threads.has_runnable_thread() {
+                let next_timer = next_timer.into_iter().chain(sweep_time).min();
                 return RunEnd::Blocked { next_timer, wakes_on_input };
+            }
+            if self.request_final_sweeps() {
+                continue;
             }
             self.abort_process(
                 "the program hung: a thread spins, and no other can ever run".into(),

@@ -11,6 +11,7 @@ use crate::cpu::cpuid::get_host_cpu;
 use crate::cpu::{self, Exit, Fault, Registers, TICK_INTERVAL};
 use crate::executor::Executor;
 use crate::loader::vdso;
+use crate::lock_handoff::HANDOFF_PROBE_LENGTH;
 use crate::memory::{AddressSpace, Protection};
 use crate::spin::{self, Probe};
 use crate::threads::{Thread, Wait, WaitKind};
@@ -52,6 +53,8 @@ const SEGV_ACCERR: i32 = 2;
 enum Stop {
     Exited(Exit),
     Spinning(usize),
+    /// It appears to wait for the thread that has handed it the CPU.
+    EndingHandoff,
     /// It has run `MAX_EMULATION_COUNT` emulated instructions.
     Emulating,
     Preempted,
@@ -66,7 +69,7 @@ struct RunTime {
 
 impl Executor<'_> {
     pub fn run_current_thread(&mut self) {
-        self.evaluate_last_wake();
+        self.apply_handoffs();
         self.switch_segment();
         if self.task.computation.is_sample_requested() {
             return;
@@ -107,14 +110,17 @@ impl Executor<'_> {
         match stop {
             Stop::Exited(exit) => {
                 thread.preemption_count = 0;
+                thread.trial_schedule.record_syscall();
                 self.task.threads.record_progress();
                 self.handle_exit(exit);
             }
             Stop::Spinning(length) => {
                 thread.spin_length = Some(length);
                 self.task.clock.add_cost(SPIN_NANOSECONDS);
+                self.task.threads.handoffs.record_spin();
                 self.task.threads.yield_spinning();
             }
+            Stop::EndingHandoff => self.task.threads.yield_current(),
             Stop::Emulating => {
                 self.task.clock.add_cost(MAX_EMULATION_COUNT * TRAP_NANOSECONDS);
                 self.task.threads.record_progress();
@@ -123,7 +129,7 @@ impl Executor<'_> {
             Stop::Preempted => {
                 thread.preemption_count += 1;
                 self.was_preempted = true;
-                self.record_lock_contention();
+                self.task.threads.handoffs.record_spin();
                 self.task.threads.record_progress();
                 let clock = &self.task.clock;
                 let deadline =
@@ -164,12 +170,22 @@ impl Executor<'_> {
             if may_have_written {
                 task.threads.record_progress();
             }
+            let probe = match probe == Probe::Spinning(length) {
+                true => self.run_due_sweep(length),
+                false => probe,
+            };
             match probe {
                 Probe::Spinning(new_length) if new_length == length => {
                     return Stop::Spinning(length);
                 }
                 Probe::Exited(exit) => return Stop::Exited(exit),
-                Probe::Spinning(_) | Probe::Working => task.threads.record_progress(),
+                Probe::Spinning(_) | Probe::Working => self.task.threads.record_progress(),
+            }
+        } else {
+            match self.run_due_trials().and_then(|()| self.probe_handoff()) {
+                Ok(true) => return self.end_handoff(),
+                Ok(false) => {}
+                Err(exit) => return Stop::Exited(exit),
             }
         }
 
@@ -200,9 +216,42 @@ impl Executor<'_> {
         }
     }
 
+    fn end_handoff(&mut self) -> Stop {
+        self.task.threads.record_progress();
+        let Thread { context, last_cycle, .. } = self.task.threads.get_current_mut();
+        let version = self.task.machine_version;
+        let stop = match spin::find_spin(
+            context,
+            self.memory,
+            HANDOFF_PROBE_LENGTH,
+            last_cycle,
+            version,
+        ) {
+            Probe::Spinning(length) => Stop::Spinning(length),
+            Probe::Exited(exit) => return Stop::Exited(exit),
+            Probe::Working => {
+                while vdso::contains_address(context.registers.rip) {
+                    if let Some(exit) = cpu::step_guest(context, self.memory) {
+                        return Stop::Exited(exit);
+                    }
+                }
+                Stop::EndingHandoff
+            }
+        };
+        self.task.threads.handoffs.end_current();
+        stop
+    }
+
     /// Returns where the instruction of the current thread is, if a patch has moved it.
     fn find_moved_address(&self) -> Option<u64> {
         self.task.code.find_moved_instruction(self.task.threads.get_current().context.registers.rip)
+    }
+
+    /// Prepares the current thread for single steps, if a patch has moved its instruction.
+    pub fn enter_moved_instruction(&mut self) {
+        if let Some(address) = self.find_moved_address() {
+            self.task.threads.get_current_mut().context.registers.rip = address;
+        }
     }
 
     /// Returns whether no other thread and no timer can need a turn.
@@ -248,9 +297,6 @@ impl Executor<'_> {
             self.task.machine_version,
         ) {
             Probe::Spinning(length) => {
-                if thread.last_cycle.as_ref().is_some_and(|cycle| !cycle.lock_usage.takes_locks) {
-                    self.record_lock_contention();
-                }
                 self.task.threads.record_progress();
                 Some(Stop::Spinning(length))
             }

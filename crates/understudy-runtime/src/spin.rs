@@ -5,7 +5,9 @@
 //! and can step to the same point of it. The switch to another thread then needs no log record.
 
 mod locks;
+mod trials;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -13,10 +15,13 @@ use twox_hash::XxHash3_64;
 use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
+pub use self::trials::TrialSchedule;
 use crate::cpu::{Context, Exit, Fault, Registers, skip_iterations, step_guest};
 use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
 
 const PAUSE_ENCODING: [u8; 2] = [0xf3, 0x90];
+
+const RED_ZONE_BYTES: u64 = 128;
 
 /// The distance from `rip` within which [`is_near_pause`] searches.
 const PAUSE_DISTANCE_BYTES: u64 = 16;
@@ -30,7 +35,7 @@ pub struct Cycle {
     trace_hash: u64,
     /// The pages that it writes, ascending.
     written_pages: Vec<u64>,
-    pub lock_usage: locks::LockUsage,
+    phases: Option<Box<locks::Phases>>,
 }
 
 fn extend_trace_hash(hash: u64, registers: &Registers) -> u64 {
@@ -112,6 +117,12 @@ pub fn find_register_cycle(
     version: MachineVersion,
 ) -> Probe {
     let (mut start, mut length, mut has_skipped) = (context.registers, 0, false);
+    // An unoptimized inner loop repeats the registers, and counts in its frame.
+    let read_frame = |memory: &AddressSpace, stack_pointer: u64| {
+        (version >= MachineVersion::Third)
+            .then(|| memory.read_value::<[u64; 32]>(stack_pointer.wrapping_sub(RED_ZONE_BYTES)))
+    };
+    let mut start_frame = read_frame(memory, start.rsp);
     while length < max_length {
         length += 1;
         if !skip_loop(context, memory, version) {
@@ -121,13 +132,44 @@ pub fn find_register_cycle(
         } else if !std::mem::replace(&mut has_skipped, true) {
             // The next round would skip a start within this loop.
             (start, length) = (context.registers, 0);
+            start_frame = read_frame(memory, start.rsp);
             continue;
         }
-        if context.registers == start {
+        if context.registers == start && read_frame(memory, start.rsp) == start_frame {
             return Probe::Spinning(length);
         }
     }
     Probe::Working
+}
+
+/// Runs `context` for `step_count` instructions, and returns whether it appears to wait, even if it counts its
+/// attempts: it stays in a loop that has a `pause`, or whose conditions are constant.
+pub fn detect_wait_loop(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    step_count: usize,
+) -> Result<bool, Exit> {
+    let mut latest_flags = BTreeMap::new();
+    let (mut has_pause, mut has_constant_conditions) = (false, true);
+    for _ in 0..step_count {
+        let Registers { rip, rflags, .. } = context.registers;
+        if let Some(previous_flags) = latest_flags.insert(rip, rflags) {
+            match memory.read_value::<[u8; 2]>(rip) {
+                Ok(PAUSE_ENCODING) => has_pause = true,
+                // A conditional branch.
+                Ok([0x70..=0x7f, _] | [0x0f, 0x80..=0x8f]) => {
+                    has_constant_conditions &= rflags == previous_flags;
+                }
+                _ => {}
+            }
+        }
+        if let Some(exit) = step_guest(context, memory) {
+            return Err(exit);
+        }
+    }
+    let is_in_loop =
+        2 * latest_flags.len() <= step_count && latest_flags.contains_key(&context.registers.rip);
+    Ok(is_in_loop && (has_pause || has_constant_conditions))
 }
 
 /// Looks for a cycle of at most `max_length` instructions that changes no state, and stores it in `cycle`.
@@ -145,35 +187,28 @@ pub fn find_spin(
     let (start, start_vectors) = (context.registers, context.extended_state.to_bytes());
     let mut watch = WriteWatch::new(memory);
     let mut states = Vec::with_capacity(length);
-    while states.len() < length {
-        match step_cycle(context, watch.memory, version) {
-            None => states.push(context.registers),
-            Some(Exit::Fault(fault)) if watch.allow_write(&fault) => {}
-            Some(exit) => return Probe::Exited(exit),
+    let mut trace = locks::ChangeTrace::default();
+    for step_index in 0..length {
+        let rip = context.registers.rip;
+        if let Some(exit) = watch.step_thread(context, version) {
+            return Probe::Exited(exit);
+        }
+        states.push(context.registers);
+        if version >= MachineVersion::Third {
+            trace.record_step(&watch, step_index, rip);
         }
     }
-    let is_unchanged = context.registers == start
-        && context.extended_state.to_bytes() == start_vectors
-        && watch.is_memory_unchanged();
-    let mut written_pages: Vec<_> = watch.original_pages.iter().map(|(page, _)| *page).collect();
-    drop(watch);
-    if !is_unchanged {
+    if context.registers != start
+        || context.extended_state.to_bytes() != start_vectors
+        || !watch.is_memory_unchanged()
+    {
         return Probe::Working;
     }
-    let is_free_at_highest = cycle.as_ref().is_some_and(|it| it.lock_usage.is_free_at_highest);
-    let mut lock_usage = locks::LockUsage { is_free_at_highest, ..Default::default() };
-    let held_counts = match locks::count_held_bytes(
-        context,
-        memory,
-        &states,
-        &written_pages,
-        &mut lock_usage,
-        version,
-    ) {
-        Ok(held_counts) => held_counts,
-        Err(exit) => return Probe::Exited(exit),
-    };
-    let Some(index) = find_canonical_index(&states, &held_counts) else {
+    let mut written_pages: Vec<_> = watch.original_pages.iter().map(|(page, _)| *page).collect();
+    let lock_scores = trace.score_exclusive_locks(context, &mut watch, &states);
+    drop(watch);
+    let ranks = Vec::from_iter(lock_scores.into_iter().zip(trace.count_held_bytes(length)));
+    let Some(index) = find_canonical_index(&states, &ranks) else {
         return Probe::Working;
     };
     for _ in 0..(index + 1) % length {
@@ -185,32 +220,36 @@ pub fn find_spin(
     let (first, last) = (states.iter())
         .fold((u64::MAX, 0), |(first, last), state| (state.rip.min(first), state.rip.max(last)));
     let trace_hash = states.iter().fold(0, extend_trace_hash);
+    let mut phases = trace.list_phases(&states, &ranks, index).map(Box::new);
+    if let Some(phases) = &mut phases
+        && let Some(previous) = cycle.take().and_then(|cycle| cycle.phases)
+    {
+        phases.inherit_default(&previous);
+        phases.move_thread(context, memory, phases.default_index);
+    }
     *cycle = Some(Cycle {
         length,
         instruction_addresses: first..=last,
         trace_hash,
         written_pages,
-        lock_usage,
+        phases,
     });
     Probe::Spinning(length)
 }
 
-/// Returns the index of the least state that occurs once, among those with the lowest of `held_counts`. It does
+/// Returns the index of the least state that occurs once, among those with the lowest of `ranks`. It does
 /// not depend on where the cycle was entered, whereas equal registers at two indexes may come with different memory.
-fn find_canonical_index(states: &[Registers], held_counts: &[u32]) -> Option<usize> {
+fn find_canonical_index(states: &[Registers], ranks: &[impl Ord]) -> Option<usize> {
     let mut indexes: Vec<usize> = (0..states.len()).collect();
     indexes.sort_by_key(|index| states[*index]);
     let groups = indexes.chunk_by(|left, right| states[*left] == states[*right]);
-    groups
-        .filter(|group| group.len() == 1)
-        .map(|group| group[0])
-        .min_by_key(|&index| held_counts[index])
+    groups.filter(|group| group.len() == 1).map(|group| group[0]).min_by_key(|&index| &ranks[index])
 }
 
 /// Write-protects all guest memory on the host while it lives, and copies each page that is written.
 struct WriteWatch<'a> {
     memory: &'a mut AddressSpace,
-    /// At most one entry for each page that the instructions of one cycle write.
+    /// At most one entry for each page that the instructions of one cycle and its dry runs write.
     original_pages: Vec<(u64, Vec<u8>)>,
 }
 
@@ -221,6 +260,30 @@ impl<'a> WriteWatch<'a> {
             host::protect_range(region.get_range(), protection);
         }
         Self { memory, original_pages: Vec::new() }
+    }
+
+    /// Takes one step of `context`, which may write any writable page.
+    fn step_thread(&mut self, context: &mut Context, version: MachineVersion) -> Option<Exit> {
+        loop {
+            match step_cycle(context, self.memory, version) {
+                Some(Exit::Fault(fault)) if self.allow_write(&fault) => {}
+                exit => return exit,
+            }
+        }
+    }
+
+    /// Returns the current content of the written pages.
+    fn copy_pages(&self) -> Vec<Vec<u8>> {
+        let read_page = |page| self.memory.get_bytes(page, PAGE_BYTES as usize).unwrap_or_default();
+        self.original_pages.iter().map(|(page, _)| read_page(*page).to_vec()).collect()
+    }
+
+    /// Undoes the writes since [`Self::copy_pages`] returned `copies`. Of two aliases, the earlier copy is right.
+    fn restore_pages(&mut self, copies: &[Vec<u8>]) {
+        for (index, (page, original)) in self.original_pages.iter().enumerate().rev() {
+            let bytes = copies.get(index).unwrap_or(original);
+            self.memory.write_bytes(*page, bytes).expect("the guest has written the page");
+        }
     }
 
     /// Returns whether the watch caused `fault`, and if so lets the write proceed.

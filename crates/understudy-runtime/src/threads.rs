@@ -17,7 +17,7 @@ use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
 use crate::lock_handoff::{Handoffs, WakeHistory};
 use crate::signals::ThreadSignals;
-use crate::spin::Cycle;
+use crate::spin::{Cycle, TrialSchedule};
 
 /// The bound on live threads. Beyond it `clone` returns `EAGAIN`.
 pub const MAX_THREAD_COUNT: usize = 4_096;
@@ -71,6 +71,7 @@ pub struct Thread {
     pub spin_length: Option<usize>,
     /// The latest memory spin, which the thread may have left.
     pub last_cycle: Option<Cycle>,
+    pub trial_schedule: TrialSchedule,
     /// The preemptions since the last syscall.
     pub preemption_count: u32,
     pub clear_child_tid: u64,
@@ -105,6 +106,7 @@ pub struct Scheduler {
     slice_syscall_count: u32,
     /// The threads that were found spinning since anything else happened.
     spinning_count: usize,
+    has_found_spin: bool,
     pub handoffs: Handoffs,
 }
 
@@ -149,6 +151,7 @@ impl Scheduler {
                 loop_sites: LoopSites::default(),
                 spin_length: None,
                 last_cycle: None,
+                trial_schedule: TrialSchedule::default(),
                 preemption_count: 0,
                 clear_child_tid: 0,
                 robust_list: 0,
@@ -177,6 +180,15 @@ impl Scheduler {
 
     pub fn iterate_threads_mut(&mut self) -> impl Iterator<Item = &mut Thread> {
         self.threads.get_values_mut().iter_mut().map(Box::as_mut)
+    }
+
+    pub fn iterate_runnable_threads(&self) -> impl Iterator<Item = &Thread> {
+        self.run_queue.iter().filter_map(|&id| self.threads.get(id).map(Box::as_ref))
+    }
+
+    /// Returns whether any thread has ever spun on memory.
+    pub fn has_found_spin(&self) -> bool {
+        self.has_found_spin
     }
 
     pub fn find_thread(&mut self, id: ThreadId) -> Option<&mut Thread> {
@@ -222,6 +234,7 @@ impl Scheduler {
     /// Switches away from the current thread, which spins on memory.
     pub fn yield_spinning(&mut self) {
         self.spinning_count += 1;
+        self.has_found_spin = true;
         self.yield_current();
     }
 
@@ -231,9 +244,12 @@ impl Scheduler {
         self.run_queue.rotate_left(1);
     }
 
-    /// Makes the current thread yield once its syscall is complete.
-    pub fn end_slice(&mut self) {
-        self.slice_syscall_count = SLICE_SYSCALL_COUNT;
+    /// Makes the thread `id` the current thread, if it is runnable. The others keep their order.
+    pub fn move_to_front(&mut self, id: ThreadId) {
+        if let Some(index) = self.run_queue.iter().position(|&other| other == id) {
+            self.run_queue.remove(index);
+            self.run_queue.push_front(id);
+        }
     }
 
     /// Counts a completed syscall against the slice of the current thread.

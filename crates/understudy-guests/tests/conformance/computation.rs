@@ -230,7 +230,6 @@ define_polled_lock_tests! {
 }
 
 #[test]
-#[should_panic(expected = "Exited(1)")]
 fn a_polled_semaphore_is_free_for_a_thread_that_sleeps_between_attempts() {
     run_measured(&Guest::build_command("polled_lock.c trywait 1"));
 }
@@ -241,7 +240,6 @@ fn a_thread_that_wakes_a_worker_keeps_running_while_it_holds_a_spinlock() {
 }
 
 #[test]
-#[should_panic(expected = "Exited(1)")]
 fn a_polled_lock_with_a_condition_variable_is_free_for_other_threads() {
     run_measured(&Guest::build_command("polled_lock.c condition 1"));
 }

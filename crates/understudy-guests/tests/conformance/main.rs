@@ -3,6 +3,7 @@
 mod computation;
 mod harness;
 mod instructions;
+mod locks;
 mod mappings;
 mod programs;
 mod servers;

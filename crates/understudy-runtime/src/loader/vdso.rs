@@ -84,6 +84,11 @@ pub fn map_vdso(
     memory.protect_range(VDSO_START..VDSO_START + PAGE_BYTES, Protection::READ_EXECUTE)
 }
 
+/// Returns whether `address` is in the code page. A thread must not be switched out within a clock read.
+pub fn contains_address(address: u64) -> bool {
+    (VDSO_START..VDSO_START + PAGE_BYTES).contains(&address)
+}
+
 /// The values that one run of a thread started with.
 pub struct PublishedClock {
     time: u64,

@@ -135,7 +135,9 @@ impl Executor<'_> {
         kind: WaitKind,
         deadline: Option<Deadline>,
     ) -> SyscallResult {
-        self.task.futexes.add_waiter(key, bits, self.task.threads.get_current_id());
+        let thread = self.task.threads.get_current_mut();
+        thread.wake_history.record_wait(thread.context.registers.rsp);
+        self.task.futexes.add_waiter(key, bits, thread.id);
         Ok(Action::Block(Wait { kind, deadline }))
     }
 }

@@ -199,9 +199,6 @@ impl Executor<'_> {
         let thread = self.task.threads.get_current_mut();
         thread.context.registers.rax = 0;
         let cost = thread.busy_wait.record_empty_poll((libc::SYS_sched_yield as u64, 0));
-        if thread.busy_wait.has_become_contended() {
-            self.record_lock_contention();
-        }
         self.task.clock.add_cost(cost.unwrap_or(0));
         self.task.threads.yield_current();
         Ok(Action::Continue)

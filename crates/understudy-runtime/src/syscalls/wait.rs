@@ -31,6 +31,7 @@ impl Executor<'_> {
             number => matches!(number, libc::SYS_getrusage | libc::SYS_times),
         };
         if !is_clock_read(number) && !reads_cpu_time {
+            thread.wake_history.record_syscall(number);
             let arguments = thread.context.registers.get_syscall_arguments();
             let needs_sample = self.task.computation.charges_timeouts()
                 && self.has_relative_timeout(number, arguments)

@@ -1,0 +1,86 @@
+//! A thread gets a lock that others keep taking, without a preemption, and equally in a replay.
+
+use understudy_protocol::program::ExitStatus::Exited;
+use understudy_supervisor::runner::RunnerOptions;
+
+use crate::harness::{Guest, check_replay};
+
+const TRY_LOCKS: &str = "exchange inverted tested bit inverted_bit permits entries owner checked \
+                         spinlock trywait trylock readers biased try_rwlock";
+const BLOCKING_LOCKS: &str = "mutex semaphore rwlock condition";
+const SPINNING_POLLERS: [&str; 4] = ["plain", "delay", "reference", "nested"];
+
+fn check_lock(guest: &Guest) {
+    println!("{:?}", guest.program.arguments);
+    let runner = guest.run_to_exit(RunnerOptions::default());
+    assert_eq!(runner.get_transcript().status.exit_status, Some(Exited(0)));
+    check_replay(&runner, 16);
+}
+
+/// Runs `lock_matrix.cpp` with each of `locks`. `seed` selects the optimization and the pollers of each run.
+fn check_locks(locks: &str, waiter: &str, pollers: &[&str], mut seed: u64) {
+    let mut draw_number = |bound: usize| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (seed >> 33) as usize % bound
+    };
+    let mut guests = ["lock_matrix.cpp -O2", "lock_matrix.cpp -O0"].map(Guest::build_command);
+    for lock in locks.split(' ') {
+        // `a_counting_waiter_of_an_ambiguous_lock_is_not_preempted` has this case with `-O0`.
+        let guest_count = if (lock, waiter) == ("biased", "count") { 1 } else { guests.len() };
+        let guest = &mut guests[draw_number(guest_count)];
+        let (poller, poller_count) =
+            (pollers[draw_number(pollers.len())], ["1", "2"][draw_number(2)]);
+        guest.program.arguments = [lock, waiter, poller, poller_count].map(String::from).into();
+        check_lock(guest);
+    }
+}
+
+macro_rules! define_matrix_tests {
+    ($($name:ident: $locks:expr, $waiter:literal, $pollers:expr, $seed:literal;)*) => {$(
+        #[test]
+        fn $name() {
+            check_locks($locks, $waiter, &$pollers, $seed);
+        }
+    )*};
+}
+
+define_matrix_tests! {
+    a_spinning_waiter_gets_every_polled_lock: TRY_LOCKS, "spin", SPINNING_POLLERS, 1;
+    a_pausing_waiter_gets_every_polled_lock: TRY_LOCKS, "pause", SPINNING_POLLERS, 2;
+    a_counting_waiter_gets_every_polled_lock: TRY_LOCKS, "count", SPINNING_POLLERS, 3;
+    a_yielding_waiter_gets_every_polled_lock: TRY_LOCKS, "yield", SPINNING_POLLERS, 4;
+    a_waiter_that_reads_the_clock_gets_every_polled_lock: TRY_LOCKS, "clock", SPINNING_POLLERS, 5;
+    a_sleeping_waiter_gets_every_polled_lock: TRY_LOCKS, "sleep", SPINNING_POLLERS, 6;
+    a_blocking_waiter_gets_every_polled_lock: BLOCKING_LOCKS, "spin", SPINNING_POLLERS, 7;
+    a_waiter_gets_every_lock_whose_owner_sleeps: BLOCKING_LOCKS, "spin", ["sleep"], 8;
+    a_waiter_gets_every_lock_whose_owner_wakes_a_worker: BLOCKING_LOCKS, "spin", ["dispatch"], 9;
+}
+
+#[test]
+fn trials_correct_a_default_phase_that_holds_the_lock() {
+    let mut guest = Guest::build_command("lock_matrix.cpp -O0");
+    for waiter in ["spin", "yield", "clock", "sleep"] {
+        guest.program.arguments = ["biased", waiter, "plain", "1"].map(String::from).into();
+        check_lock(&guest);
+    }
+}
+
+#[test]
+#[should_panic(expected = "ZT1")]
+fn a_counting_waiter_of_an_ambiguous_lock_is_not_preempted() {
+    let guest = Guest::build_command("lock_matrix.cpp -O0 biased count plain 1");
+    let runner = guest.run_to_exit(RunnerOptions::default());
+    assert_eq!(runner.get_transcript().status.exit_status, Some(Exited(0)));
+    assert_eq!(runner.get_transcript().preemption_count, 0, "ZT1");
+}
+
+#[test]
+fn a_handoff_under_a_spinlock_causes_no_preemption() {
+    Guest::build_command("helping_waker.c").check_conformance(Exited(0));
+}
+
+#[test]
+#[should_panic(expected = "Exited(1)")]
+fn a_lock_with_a_condition_variable_and_a_slow_owner_is_available() {
+    Guest::build_command("lock_matrix.cpp condition spin long_sleep 1").run_repeatably(&Exited(0));
+}
