@@ -13,3 +13,7 @@
 **Cost.** Such a server ticks up to twice as fast after a slow tick, until it has caught up.
 
 **Limit.** The lag still grows if unpredicted computation takes more than half of real time. The monotonic clock never makes it up.
+`slow_ticks_that_take_most_of_the_time_leave_a_bounded_lag_in_the_wall_clock` is expected to fail.
+
+**Tried.** Once the lag exceeded 1 s, the wall clock jumped by the omitted time of each further slow tick. A server that paces its ticks by wall time ran for 45 s, once with each build.
+With a load of 0.76 cores, both builds lagged by 0.2 s. With 1.4 cores, its longest step grew from 55 to 83 ticks, and its latest output was 15 s old instead of 14 s. The change was dropped.

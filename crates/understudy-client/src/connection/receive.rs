@@ -132,6 +132,7 @@ impl Connection {
             *relay = RelayState {
                 bundle_destination: data.flags.accepts_bundles.then_some(source),
                 has_unlogged_inputs: data.flags.has_unlogged_inputs,
+                is_frozen: data.flags.is_frozen,
                 timing_sample: Some(TimingSample {
                     epoch: self.epoch,
                     input_deadline,

@@ -18,13 +18,17 @@ const PREFETCHED_INPUT_BYTES: usize = 128;
 pub(super) struct RelayState {
     pub(super) bundle_destination: Option<SocketAddr>,
     pub(super) has_unlogged_inputs: bool,
+    pub(super) is_frozen: bool,
     pub(super) timing_sample: Option<TimingSample>,
 }
 
 impl Connection {
-    /// Returns whether the primary has left the pings of a joined session unanswered for 1 s, as in a freeze.
+    /// Returns whether the primary has left the pings of a joined session unanswered for 1 s, as in a freeze, or
+    /// has told a relay of a freeze.
     pub fn is_primary_silent(&self, now: HostTime) -> bool {
-        self.is_connected() && self.discovery.get_reported_silence(now) >= Duration::from_secs(1)
+        let is_frozen = self.relay.as_ref().is_some_and(|relay| relay.is_frozen);
+        self.is_connected()
+            && (is_frozen || self.discovery.get_reported_silence(now) >= Duration::from_secs(1))
     }
 
     /// Asks agents for bundles and input deadlines. The caller must then pass each datagram through

@@ -338,6 +338,7 @@ impl Replica {
             backup.map_or(HostTime(u64::MAX), |backup| backup.heard_at + CLOCK_SILENCE_TIMEOUT)
         };
         self.clock.set_stop_time(now, stops_at);
+        self.sessions.set_frozen(stops_at <= now);
     }
 
     fn is_paused(&self, now: HostTime) -> bool {

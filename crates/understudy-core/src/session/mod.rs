@@ -114,6 +114,7 @@ pub struct PlayerSessions {
     route: Option<Route>,
     announcement_version: u64,
     input_deadline: Option<HostTime>,
+    is_frozen: bool,
     /// The limits of the local host, and the strictest of all hosts of the match.
     host_limits: Option<BacklogLimits>,
     backlog_limits: Option<BacklogLimits>,
@@ -145,6 +146,7 @@ impl PlayerSessions {
             route: None,
             announcement_version: 0,
             input_deadline: None,
+            is_frozen: false,
             host_limits: None,
             backlog_limits: None,
             next_backlog_search_at: HostTime(0),

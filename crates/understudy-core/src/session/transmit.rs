@@ -24,6 +24,7 @@ struct Transmitter<'a> {
     last_packet_number: &'a mut u64,
     announcement: Announcement,
     input_deadline: Option<InputDeadline>,
+    is_frozen: bool,
     buffer: PacketBuffer,
 }
 
@@ -69,6 +70,7 @@ impl Transmitter<'_> {
             accepts_bundles: link.is_relayed,
             extends_window: link.can_extend_window(),
             has_unlogged_inputs: link.is_relayed && link.would_discard_inputs(),
+            is_frozen: link.is_relayed && self.is_frozen,
             input_deadline,
         }
     }
@@ -147,6 +149,11 @@ impl PlayerSessions {
         !self.schedule.ready_players.is_empty() || self.admission.has_replies()
     }
 
+    /// Sets whether later packets tell relays that the clocks of the match stand still.
+    pub fn set_frozen(&mut self, is_frozen: bool) {
+        self.is_frozen = is_frozen;
+    }
+
     /// Sets the time before which the program reads no input, which later packets tell relays.
     pub fn set_input_deadline(&mut self, deadline: Option<HostTime>) {
         self.input_deadline = deadline;
@@ -171,6 +178,7 @@ impl PlayerSessions {
             last_packet_number: &mut self.last_packet_number,
             announcement: Announcement { version: self.announcement_version, route },
             input_deadline: self.input_deadline.map(|deadline| InputDeadline::new(now, deadline)),
+            is_frozen: self.is_frozen,
             buffer: [0; MAX_PACKET_BYTES],
         };
         let is_broadcast = self.schedule.is_broadcast_ready();

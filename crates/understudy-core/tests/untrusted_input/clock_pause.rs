@@ -35,3 +35,16 @@ fn primary_sends_nothing_after_a_clock_pause_until_the_backup_grants_a_new_lease
         assert!((2..=4).contains(&round_count), "{spare_mode:?}: round_count={round_count}");
     }
 }
+
+#[test]
+fn a_relay_learns_of_a_freeze_in_which_the_primary_keeps_its_lease() {
+    let mut cluster =
+        Cluster::start_match(run_echo_step, SpareMode::Replay, Mutator::new(Target::Nothing, 0));
+    cluster.player.enable_relay_mode();
+    for is_frozen in [false, true] {
+        cluster.is_frozen = is_frozen;
+        cluster.run_for(Duration::from_millis(1_500));
+        assert!(cluster.player.is_connected());
+        assert_eq!(cluster.player.is_primary_silent(cluster.get_time()), is_frozen);
+    }
+}

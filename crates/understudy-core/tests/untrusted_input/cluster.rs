@@ -172,6 +172,8 @@ pub struct Cluster {
     pub wall_offset: Duration,
     /// Whether the test supplies the results of file requests.
     pub defers_file_results: bool,
+    /// Whether the process of the backup finishes no step, and the arbiter does not answer.
+    pub is_frozen: bool,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -219,6 +221,7 @@ impl Cluster {
             console_length: 0,
             wall_offset: Duration::ZERO,
             defers_file_results: false,
+            is_frozen: false,
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
@@ -323,6 +326,10 @@ impl Cluster {
         self.console_length = self.console_length.max(effects.console_length);
         for mut packet in effects.packets {
             self.player.handle_packet(self.now, slot.host.player_address, &mut packet);
+        }
+        if self.is_frozen {
+            effects.records.retain(|_| slot.replica.get_role() != Role::Backup);
+            effects.actions.clear();
         }
         for record in effects.records {
             let output = (self.program)(&Record::decode_bytes(&record).unwrap());

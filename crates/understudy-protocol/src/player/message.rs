@@ -23,6 +23,7 @@ const BUNDLE_FLAG: u8 = 4;
 const INPUT_DEADLINE_FLAG: u8 = 8;
 const EXTENDED_WINDOW_FLAG: u8 = 16;
 const UNLOGGED_INPUTS_FLAG: u8 = 32;
+const FROZEN_FLAG: u8 = 64;
 
 /// What the receiver of a stream has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -101,6 +102,8 @@ pub struct DataFlags {
     pub extends_window: bool,
     /// The primary has received inputs of a TCP stream that a leave would discard.
     pub has_unlogged_inputs: bool,
+    /// The clocks of the match stand still, although its primary can still send.
+    pub is_frozen: bool,
     /// Present only in a packet for a relay.
     pub input_deadline: Option<InputDeadline>,
 }
@@ -114,6 +117,7 @@ impl DataFlags {
             accepts_bundles: bits & BUNDLE_FLAG != 0,
             extends_window: bits & EXTENDED_WINDOW_FLAG != 0,
             has_unlogged_inputs: bits & UNLOGGED_INPUTS_FLAG != 0,
+            is_frozen: bits & FROZEN_FLAG != 0,
             input_deadline: match bits & INPUT_DEADLINE_FLAG {
                 0 => None,
                 _ => Some(InputDeadline {
@@ -131,6 +135,7 @@ impl DataFlags {
                 + u8::from(self.accepts_bundles) * BUNDLE_FLAG
                 + u8::from(self.extends_window) * EXTENDED_WINDOW_FLAG
                 + u8::from(self.has_unlogged_inputs) * UNLOGGED_INPUTS_FLAG
+                + u8::from(self.is_frozen) * FROZEN_FLAG
                 + u8::from(self.input_deadline.is_some()) * INPUT_DEADLINE_FLAG,
         );
         if let Some(deadline) = self.input_deadline {
