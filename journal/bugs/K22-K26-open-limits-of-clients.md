@@ -10,6 +10,7 @@ that an agent could send to shorten that packet.
 | A smaller window | The window is a constant 256 KiB beyond an offset that the client never lowers |
 | A smaller congestion window | It limits the number of packets, not their length |
 | Acknowledging a prefix of the lost packet | The client shortens the packet, but never sends that prefix to this primary, which has none of its bytes |
+| Acknowledging a suffix as a range | The client applies a range only to whole packets, so it splits none |
 
 No fix in the agent is known. The session is closed after 15 s, and later clients stay within 1,232 bytes.
 

@@ -10,7 +10,8 @@
 
 **Limits.**
 
-- After 15 s, clients of 0.2.0 and players that hear neither member wait for the next of those times.
+- After 15 s, clients of 0.2.0 and players that hear neither member wait for the next of those times. Counting every longer silence was tried. It serves them at once,
+  but players that stay deaf then report without end, which four tests forbid: their packets are the same. `released_clients_that_hear_only_the_backup_report_the_primary_after_a_silence_of_20_s` is expected to fail.
 - A UDP player that has read none of its updates for 15 checks loses its session, as `a_player_that_sends_but_does_not_receive_is_disconnected` requires. It must join again.
 
 **Cost.** Two more locate requests every 2 s from each client in a long silence, and five pings a second while only the backup answers. A former player can cause takeovers of an empty match, as its only player can. Players that stay deaf cause takeovers at those four times too. No packet format changes.
