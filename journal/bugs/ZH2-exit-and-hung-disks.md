@@ -1,6 +1,6 @@
 # The rest of ZH2: an exit or hung disks lost the final files
 
-**Found by** independent tests of [the first fix](ZH2-final-export-on-a-full-disk.md), run by a model. The last row was found by reading the code.
+**Found by** independent tests of [the first fix](ZH2-final-export-on-a-full-disk.md), run by a model. The last row is QE5 of a further such test.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A repeated stop counted freezes, and a published retention replaced an unknown one
 
-**Found by** an independent test of placement, run by a model, from reading the code. The tests reproduce both.
+**Found by** an independent test of placement, run by a model, from reading the code. A further such test showed the first as QE1.
 
 | Symptom | Cause | Fix | Cost |
 |---|---|---|---|

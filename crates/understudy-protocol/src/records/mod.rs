@@ -247,6 +247,9 @@ pub struct MatchEnd {
     /// The longest retention of the hosts from which the results were copied, if a receiver has a shorter one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_seconds: Option<u64>,
+    /// For a lost match, the hosts whose whole copy a drain has given to a holder that is not among them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drained_hosts: Vec<String>,
 }
 
 impl MatchEnd {
@@ -262,6 +265,7 @@ impl MatchEnd {
             final_replica: None,
             has_listened: false,
             retention_seconds: None,
+            drained_hosts: Vec::new(),
         }
     }
 }
@@ -315,6 +319,7 @@ impl MatchRecord {
             copy_hosts: Vec::new(),
             has_listened,
             retention_seconds: None,
+            drained_hosts: Vec::new(),
             ..end
         });
         Self { end, ..self.clone() } == *claim

@@ -281,6 +281,25 @@ async fn a_gap_is_transient_only_while_a_host_that_may_fill_it_is_unreachable() 
     wait_for_gap(&["host-1", "host-2", "host-3"], |error| !error.is_transient()).await;
 }
 
+#[test]
+fn a_lost_match_needs_the_hosts_of_its_copies_but_no_drained_host() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
+    kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
+    cluster.restart_dead_agents();
+    wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+    let output = cluster.run_command("match logs one");
+    // The later drain makes host-2 necessary again.
+    for command in ["drain host-2", "uncordon host-2", "drain host-1"] {
+        cluster.run_command(&format!("host {command}"));
+    }
+    kill_hosts(&cluster, &["host-1"]);
+    assert_eq!(cluster.run_command("match logs one"), output);
+    kill_hosts(&cluster, &["host-2"]);
+    cluster.expect_failure("match logs one", "may continue after offset");
+}
+
 /// K14: without a spare, output has one copy from the loss of a member's disk until its repair.
 #[test]
 #[should_panic(expected = "lacks the bytes from offset 0")]

@@ -18,7 +18,7 @@ use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::compatibility::{is_first_release, is_second_release_or_earlier};
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{HostRecord, MatchDescriptor, MatchRecord};
+use understudy_protocol::records::{HostRecord, MatchDescriptor, MatchOutcome, MatchRecord};
 use utoipa::{IntoParams, ToSchema};
 
 use super::chunks::wait_for_completion;
@@ -128,6 +128,11 @@ pub(in crate::api) async fn copy_results(
         state.arbiter.compare_and_swap(&name, view.stored.record.revision, &record).await?;
         view = state.reread_match(&view).await?;
     }
+    if let Some(from_host) =
+        query.from_host.filter(|_| stored_lengths.is_some() && fetch_result.is_ok())
+    {
+        record_drained_host(&state, view, from_host).await?;
+    }
     // A drain that has begun meanwhile may have listed the match before this host became a holder.
     let result = fetch_result.and(refuse_during_drain(&state));
     // Another host may have been unavailable.
@@ -135,6 +140,31 @@ pub(in crate::api) async fn copy_results(
         tokio::spawn(async move { repair_ended_match(&state, descriptor.id, &name).await });
     }
     result.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Records that this host has the whole copy of `from_host`, if the match of `view` is lost.
+async fn record_drained_host(
+    state: &ApiState,
+    mut view: MatchView,
+    from_host: String,
+) -> ApiResult<()> {
+    loop {
+        let mut record = view.get_record().clone();
+        if let Some(end) = record.end.as_mut().filter(|end| end.outcome == MatchOutcome::Lost) {
+            if !end.drained_hosts.contains(&from_host) {
+                end.drained_hosts.push(from_host.clone());
+            }
+            end.drained_hosts.retain(|name| *name != state.host_name);
+        }
+        if record == *view.get_record() {
+            return Ok(());
+        }
+        // A drain of this host that has already begun may not copy the bytes of `from_host`.
+        refuse_during_drain(state)?;
+        let revision = view.stored.record.revision;
+        state.arbiter.compare_and_swap(&record.descriptor.name, revision, &record).await?;
+        view = state.reread_match(&view).await?;
+    }
 }
 
 /// Returns once the member on this host has synced what `from_host` has of the running match of `view`.

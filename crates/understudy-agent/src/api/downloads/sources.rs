@@ -207,6 +207,7 @@ impl Sources {
         let (mut failures, mut gap_end) = (Failures::default(), u64::MAX);
         // The failures of spares and former members that may have the bytes.
         let mut other_failures = Vec::new();
+        let end = self.view.get_record().end.as_ref();
         for (index, name) in self.host_names.iter().enumerate() {
             let is_holder = is_holder(&self.view, name);
             let is_produced = length.is_some_and(|length| offset < length);
@@ -218,6 +219,8 @@ impl Sources {
                 ChunkRequest { should_wait: request.should_wait || is_produced, ..request };
             let mut chunk = match self.read_chunk(name, request).await {
                 Ok(chunk) => chunk,
+                // Another holder has all its bytes.
+                Err(_) if end.is_some_and(|end| end.drained_hosts.contains(name)) => continue,
                 Err(error) if is_holder => {
                     self.add_failure(&mut failures, name, error);
                     continue;
