@@ -140,3 +140,20 @@ fn isolated_primary_hands_over_to_a_backup_that_asks_to_leave() {
     ];
     check_recovery(&faults, [2..=2, 2..=2]);
 }
+
+/// A known failure; see `journal/bugs/ZO9-backups-on-a-host-without-etcd.md`.
+#[test]
+#[should_panic(expected = "the primary stays until its backup reaches the arbiter")]
+fn primary_can_leave_while_the_only_other_rack_is_isolated() {
+    let faults = [
+        plan_arbiter_partition(Backup),
+        plan_fault(15_000, Primary, Fault::Migrate { destination: None }, 20_000),
+    ];
+    for outcome in run_variants(3, &faults, |it| it.cluster.rack_count = 2) {
+        let [first_host, _] = outcome.records[0].member_hosts;
+        assert!(
+            outcome.records.iter().any(|it| !it.member_hosts.contains(&first_host)),
+            "the primary stays until its backup reaches the arbiter"
+        );
+    }
+}
