@@ -5,6 +5,7 @@ static void *send_termination(void *) {
     sleep(1);
     kill(getpid(), SIGTERM);
     for (;;) pause();
+    return NULL;
 }
 
 int main(void) {
