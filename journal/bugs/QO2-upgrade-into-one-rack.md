@@ -10,3 +10,5 @@
 
 **Cost.** A fleet of three racks that is upgraded by racks waits after the first until its old matches have ended. The manual gives an order of hosts that avoids this.
 A fleet of two racks keeps the earlier rule, since it could otherwise upgrade only one host while matches play.
+The first version counted the racks of all registered hosts. A further independent test showed that this blocked a fleet with a CPU class in two racks, or with a stopped third rack.
+Only running hosts with the CPU of the class count (`needs_no_third_rack_for_a_cpu_that_runs_in_only_two`).

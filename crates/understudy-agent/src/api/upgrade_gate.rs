@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use understudy_arbiter::ListOptions;
 use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, SATURATION_THRESHOLD};
 use understudy_operator::api::{HostInfo, HostState};
-use understudy_protocol::compatibility::has_same_protocols;
+use understudy_protocol::compatibility::{CPU_SEPARATOR, has_same_protocols, is_first_release};
 use understudy_protocol::records::MatchRecord;
 
 use super::ApiState;
@@ -119,9 +119,9 @@ impl UpgradeGate {
             return Err("the matches of another release could not move off one more rack; \
                         restart no further host of that release until they have ended");
         }
-        if count_racks(hosts.iter()) >= MIN_RACK_COUNT
-            && classes.values().any(|hosts| lacks_racks(hosts))
-        {
+        if classes.iter().any(|(class, class_hosts)| {
+            count_cpu_racks(hosts, class) >= MIN_RACK_COUNT && lacks_racks(class_hosts)
+        }) {
             return Err(
                 "the matches of another release could not move off one more rack and keep their \
                         members in two racks; restart no further host of that release until they have ended",
@@ -189,6 +189,17 @@ fn has_stranded_matches<'a>(
 
 fn count_racks<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> usize {
     hosts.map(|host| &host.rack).collect::<BTreeSet<_>>().len()
+}
+
+/// Returns the number of racks in which one of `hosts` runs with the CPU of `class`, in any release.
+/// The hash of release 0.1.0 is not comparable, so every CPU counts for it.
+fn count_cpu_racks(hosts: &[HostInfo], class: &str) -> usize {
+    let cpu_hash = class.rsplit(CPU_SEPARATOR).next();
+    count_racks(hosts.iter().filter(|host| {
+        host.state != HostState::Down
+            && (is_first_release(class)
+                || host.compatibility_class.rsplit(CPU_SEPARATOR).next() == cpu_hash)
+    }))
 }
 
 /// Returns whether the `hosts` of one class have a match, and are up in fewer than [`MIN_RACK_COUNT`] racks.
@@ -284,6 +295,22 @@ mod tests {
             }
         };
         assert!(is_stranded(&[1, 1, 2, 2, 3], cordon_rack));
+    }
+
+    #[test]
+    fn needs_no_third_rack_for_a_cpu_that_runs_in_only_two() {
+        for (class, expected) in [("peer4-runtime1-cpu-a", true), ("peer4-runtime1-cpu-b", false)] {
+            assert_eq!(
+                is_stranded(&[1, 1, 2, 2], |it| it.compatibility_class = class.into()),
+                expected
+            );
+        }
+        let stop_rack = |host: &mut HostInfo| {
+            if host.rack == "2" {
+                host.state = HostState::Down;
+            }
+        };
+        assert!(!is_stranded(&[0, 0, 1, 1, 2], stop_rack));
     }
 
     #[test]
