@@ -10,3 +10,10 @@ Letting a replaced backup write its held bytes was rejected: it cannot tell whic
 **Test.** `output_that_no_disk_has_taken_outlasts_the_replacement_of_the_backup`.
 
 **Cost.** Up to 64 MiB of memory after a fault of the disk. The bytes are still lost if the agent ends, or that bound drops them, before any disk has them, as in [K14](K14-single-copy-after-the-end.md).
+
+## QR1: an exit discarded those bytes although the disk had room again
+
+Found by a further such test. The next repair could be minutes away, so an exit now repeats the failed writes (`an_exit_repeats_the_failed_writes`).
+
+**Open.** It does not wait for a disk that still fails, since an agent does not know which ranges the other member has synced, and one failed disk would then block each shutdown as in ZR3.
+Bytes that are queued for a hung disk are not served either. `an_exit_waits_until_a_disk_takes_the_output` is expected to fail.

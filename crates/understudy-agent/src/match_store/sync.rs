@@ -63,9 +63,32 @@ impl MatchStore {
         sync_directory(self.get_directory(match_id)).await
     }
 
-    /// Does the same for all matches before the agent exits, and removes their checksums.
+    /// Repeats the failed writes to the file `path`.
+    async fn repeat_writes(&self, path: &Path) -> anyhow::Result<()> {
+        let read_part = |offset| {
+            let buffer = self.lock_unwritten_bytes();
+            let start = buffer.find_stored_offset(path, offset)?;
+            Some((start, buffer.read_bytes(path, start..u64::MAX)))
+        };
+        let mut offset = 0;
+        while let Some((start, bytes)) = read_part(offset) {
+            offset = start + bytes.len() as u64;
+            self.write_checked(path.to_owned(), start, bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// Before the agent exits, repeats the failed writes, syncs all matches, and removes their checksums.
     pub async fn sync_all_results(&self) -> anyhow::Result<()> {
         self.wait_for_writes(FILE_TIMEOUT).await?;
+        let paths = self.lock_unwritten_bytes().list_paths();
+        for path in paths {
+            if !self.is_stalled()
+                && let Err(error) = self.repeat_writes(&path).await
+            {
+                tracing::warn!(path = %path.display(), "this copy of the file keeps a gap: {error:#}");
+            }
+        }
         let mut match_ids = self.exports.borrow().clone();
         match_ids.extend(self.list_incomplete_matches().await?);
         let syncs = stream::iter(match_ids).map(|match_id| async move {
@@ -162,6 +185,32 @@ mod tests {
         store.join_all_segments(Duration::from_secs(600)).await;
         simulate_restart(path.parent().unwrap());
         path
+    }
+
+    /// Returns the stored output after a failed write and an exit.
+    async fn exit_after_failed_write(is_disk_repaired: bool) -> Vec<u8> {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let path = store.get_artifact_path(MatchId(1), ArtifactKind::Console);
+        fs::write(path.parent().unwrap(), "not a directory").unwrap();
+        store.try_write(&Default::default(), path.clone(), 0, b"one");
+        store.wait_for_writes(Duration::MAX).await.unwrap();
+        if is_disk_repaired {
+            fs::remove_file(path.parent().unwrap()).unwrap();
+        }
+        assert_eq!(store.sync_all_results().await.is_ok(), is_disk_repaired);
+        fs::read(path).unwrap_or_default()
+    }
+
+    #[tokio::test]
+    async fn an_exit_repeats_the_failed_writes() {
+        assert_eq!(exit_after_failed_write(true).await, b"one");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "QH1")]
+    async fn an_exit_waits_until_a_disk_takes_the_output() {
+        assert_eq!(exit_after_failed_write(false).await, b"one", "QH1: no disk has the output");
     }
 
     #[tokio::test]

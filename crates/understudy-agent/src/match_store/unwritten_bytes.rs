@@ -61,6 +61,10 @@ impl UnwrittenBytes {
         }
     }
 
+    pub(super) fn list_paths(&self) -> Vec<PathBuf> {
+        self.files.keys().cloned().collect()
+    }
+
     /// Returns the parts that end after `offset`, with their offsets.
     fn list_parts(&self, path: &Path, offset: u64) -> impl Iterator<Item = (u64, &[u8])> {
         let parts = self.files.get(path).into_iter().flat_map(move |file| {
