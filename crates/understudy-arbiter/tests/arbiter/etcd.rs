@@ -2,12 +2,13 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tokio::io::AsyncReadExt;
 use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, TlsFiles};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
-use understudy_testing::wait_until_async;
+use understudy_testing::{enter_network_namespace, expect_success, wait_until_async};
 
 use crate::race::Race;
 use crate::support::*;
@@ -364,4 +365,30 @@ async fn refuses_half_of_the_endpoints_if_their_cluster_does_not_list_the_others
         error.to_string().contains("more than half of the endpoints")
     };
     wait_until_async(names_cause, TIMEOUT).await;
+}
+
+/// A known failure; see `journal/bugs/QE4-stalled-etcd-connection.md`.
+#[tokio::test]
+#[should_panic(expected = "QE4")]
+async fn replaces_a_connection_whose_responses_wait_for_a_lost_segment() {
+    if !enter_network_namespace() {
+        // The run in the namespace has passed, so it has panicked. Without `should_panic`, return here.
+        panic!("QE4: the run in the namespace has failed as expected");
+    }
+    let etcd = start_etcd().await;
+    let ArbiterConfig::Etcd { endpoints, .. } = etcd.get_config() else { unreachable!() };
+    let arbiter = connect_client(&create_config(endpoints[..1].to_vec(), "test/", None)).await;
+    put_claim(&arbiter, "long", &create_claim(1, "x".repeat(5_000))).await;
+    let port = endpoints[0].rsplit(':').next().unwrap();
+    expect_success(Command::new("nft").arg(format!(
+        "add table ip faults; add chain ip faults input {{ type filter hook input priority 0; }}; \
+         add rule ip faults input tcp sport {port} meta length > 1200 drop"
+    )));
+    assert!(arbiter.get_record::<Claim>("long").await.is_err());
+    for _ in 0..4 {
+        if arbiter.get_record::<Claim>("absent").await.is_ok() {
+            return;
+        }
+    }
+    panic!("QE4: short responses wait behind the long one");
 }
