@@ -13,7 +13,7 @@
 **Fix.** A wrong guess now costs a bounded number of single steps, so the runtime can keep trying the alternatives. [The manual](../../docs/runtime.md#fairness-of-locks) has the rules.
 
 - Every thread eventually runs against every phase of every poller, in a trial after which the poller steps back. No evidence that it waits is needed. The three rules that reversed the guess are gone.
-- The guess only selects the default phase. It now tests behaviour: an atomic instruction takes a lock if a dry run that repeats it is refused.
+- The guess only selects the default phase. It now tests behaviour: an atomic instruction takes a lock if a dry run that repeats it is refused, for `xadd` also at zero.
 - In a handoff the waker stays ahead of all other threads, and gets the CPU back if the woken thread waits in a loop. So a thread that only waits again can get a handoff too.
 
 The matrix showed one more bug: an inner loop of `-O0` code repeats the registers, so a probe took that for the period, and the spin was preempted at random. The period now includes the stack frame.
@@ -25,7 +25,7 @@ The matrix showed one more bug: an inner loop of `-O0` code repeats the register
 - Ending every handoff after its probes: the woken thread may hold a spinlock there. That is done only once the probes have missed a spin.
 - Moving all pollers of one lock in a trial: each then needed a new detection, and eight pollers slowed the tick to 20 Hz.
 
-**Tests.** `locks.rs` of the conformance suite, and the two `a_polled_*` tests that were expected to fail. Its `lock_matrix.cpp` has 19 locks, 6 waiters and 7 pollers.
+**Tests.** `locks.rs` of the conformance suite, and the two `a_polled_*` tests that were expected to fail. Its `lock_matrix.cpp` has 21 locks, 6 waiters and 7 pollers.
 Seeded cases of it, with `-O0`, `-O1`, `-O2` or `-Os` and one or two pollers, gave these results with `understudy check --duration 6s` on a loaded machine:
 
 | Build | Of 114 cases, those that exit without a preemption or a difference in the replay |
@@ -40,7 +40,7 @@ Each detection of a spin adds a dry run for each effective atomic instruction. T
 
 **Open.**
 
-- A waiter that counts its retries and makes no syscall causes a preemption if the default phase is wrong, as with a reader-writer lock that counts down and is compiled with `-O0`.
+- A waiter that counts its retries and makes no syscall causes preemptions if the default phase is wrong. The known case is a reader-writer lock that counts down to a negative limit and is compiled with `-O0`.
   `a_counting_waiter_of_an_ambiguous_lock_is_not_preempted` is marked `should_panic`.
 - A lock that is no plain futex is still starved if its owner blocks only under it, for more than 12 ms each time. That looks like a worker with one job in each tick, which must get no handoff (ZT2).
   `a_lock_with_a_condition_variable_and_a_slow_owner_is_available` is marked `should_panic`. With two such owners of one Java lock, the tick had gaps of up to 4.8 s.

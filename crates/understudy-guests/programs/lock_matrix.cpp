@@ -32,8 +32,8 @@ static bool try_shared_word() {
     return value >= 0 && word.compare_exchange_strong(value, value + 1);
 }
 static bool try_replace_word(int expected, int desired) { return word.compare_exchange_strong(expected, desired); }
-static bool try_subtract(std::atomic<int> &counter, int amount) {
-    if (counter.fetch_sub(amount) >= amount) return true;
+static bool try_subtract(std::atomic<int> &counter, int amount, int minimum = 0) {
+    if (counter.fetch_sub(amount) >= minimum + amount) return true;
     counter += amount;
     return false;
 }
@@ -61,9 +61,13 @@ static const Lock LOCKS[] = {
     {"trywait", [] { return !sem_trywait(&semaphore); }, [] { sem_post(&semaphore); }},
     {"trylock", [] { return mutex.try_lock(); }, [] { mutex.unlock(); }},
     {"readers", [] { return try_replace_word(0, -1); }, [] { word = 0; }, try_shared_word, [] { word--; }},
-    // With -O0, only a trial shows which value is free.
+    {"additive", [] { return try_replace_word(0, -64); }, [] { word += 64; },
+     [] { return word++ >= 0 || (word--, false); }, [] { word--; }},
     {"biased", [] { return try_subtract(reader_bias, 64); }, [] { reader_bias += 64; },
      [] { return try_subtract(reader_bias, 1); }, [] { reader_bias++; }},
+    // With -O0, only a trial shows which value is free.
+    {"negative", [] { return try_subtract(reader_bias, 128, -64); }, [] { reader_bias += 128; },
+     [] { return try_subtract(reader_bias, 1, -64); }, [] { reader_bias++; }},
     {"try_rwlock", [] { return shared_mutex.try_lock(); }, [] { shared_mutex.unlock(); },
      [] { return shared_mutex.try_lock_shared(); }, [] { shared_mutex.unlock_shared(); }},
     {"mutex", [] { return mutex.lock(), true; }, [] { mutex.unlock(); }},

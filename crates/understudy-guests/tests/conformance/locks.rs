@@ -1,7 +1,9 @@
 //! A thread gets a lock that others keep taking, without a preemption, and equally in a replay.
 
+use std::time::Duration;
+
 use understudy_protocol::program::ExitStatus::Exited;
-use understudy_supervisor::runner::RunnerOptions;
+use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
 use crate::harness::{Guest, check_replay};
 
@@ -25,9 +27,7 @@ fn check_locks(locks: &str, waiter: &str, pollers: &[&str], mut seed: u64) {
     };
     let mut guests = ["lock_matrix.cpp -O2", "lock_matrix.cpp -O0"].map(Guest::build_command);
     for lock in locks.split(' ') {
-        // `a_counting_waiter_of_an_ambiguous_lock_is_not_preempted` has this case with `-O0`.
-        let guest_count = if (lock, waiter) == ("biased", "count") { 1 } else { guests.len() };
-        let guest = &mut guests[draw_number(guest_count)];
+        let guest = &mut guests[draw_number(2)];
         let (poller, poller_count) =
             (pollers[draw_number(pollers.len())], ["1", "2"][draw_number(2)]);
         guest.program.arguments = [lock, waiter, poller, poller_count].map(String::from).into();
@@ -60,7 +60,7 @@ define_matrix_tests! {
 fn trials_correct_a_default_phase_that_holds_the_lock() {
     let mut guest = Guest::build_command("lock_matrix.cpp -O0");
     for waiter in ["spin", "yield", "clock", "sleep"] {
-        guest.program.arguments = ["biased", waiter, "plain", "1"].map(String::from).into();
+        guest.program.arguments = ["negative", waiter, "plain", "1"].map(String::from).into();
         check_lock(&guest);
     }
 }
@@ -68,9 +68,10 @@ fn trials_correct_a_default_phase_that_holds_the_lock() {
 #[test]
 #[should_panic(expected = "ZT1")]
 fn a_counting_waiter_of_an_ambiguous_lock_is_not_preempted() {
-    let guest = Guest::build_command("lock_matrix.cpp -O0 biased count plain 1");
-    let runner = guest.run_to_exit(RunnerOptions::default());
-    assert_eq!(runner.get_transcript().status.exit_status, Some(Exited(0)));
+    let guest = Guest::build_command("lock_matrix.cpp -O0 negative count plain 1");
+    let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
+    // The number of preemptions varies, so the program need not exit in this time.
+    let _ = runner.run_to_exit(Duration::from_secs(1));
     assert_eq!(runner.get_transcript().preemption_count, 0, "ZT1");
 }
 
@@ -83,4 +84,10 @@ fn a_handoff_under_a_spinlock_causes_no_preemption() {
 #[should_panic(expected = "Exited(1)")]
 fn a_lock_with_a_condition_variable_and_a_slow_owner_is_available() {
     Guest::build_command("lock_matrix.cpp condition spin long_sleep 1").run_repeatably(&Exited(0));
+}
+
+#[test]
+fn a_counting_writer_gets_a_lock_whose_readers_count_up_or_down() {
+    check_lock(&Guest::build_command("lock_matrix.cpp -O0 additive count plain 1"));
+    check_lock(&Guest::build_command("lock_matrix.cpp -O0 biased count plain 1"));
 }

@@ -59,6 +59,14 @@ fn classify_store(memory: &AddressSpace, address: u64) -> StoreKind {
     kind
 }
 
+/// Returns whether the instruction at `address` is a `lock xadd` of 32 or 64 bits.
+fn is_exchange_add(memory: &AddressSpace, address: u64) -> bool {
+    matches!(
+        memory.read_value::<[u8; 4]>(address),
+        Ok([0xf0, 0x0f, 0xc1, _] | [0xf0, 0x40..=0x4f, 0x0f, 0xc1])
+    )
+}
+
 /// A store that has changed a byte.
 struct ByteChange {
     step_index: usize,
@@ -82,7 +90,7 @@ pub(super) struct Phases {
     pub shared_addresses: Vec<u64>,
     /// The value of `rip` and the hash of the general registers at each offset.
     pub trace: Vec<(u64, u64)>,
-    /// Whether a dry run has shown that the cycle takes a lock that excludes a second thread.
+    /// Whether a dry run has shown that the cycle takes a lock that can refuse a second thread.
     pub has_exclusive_lock: bool,
     /// Whether neither a dry run nor the kinds of its stores suggest which value of a lock is free.
     pub is_ambiguous: bool,
@@ -159,9 +167,21 @@ impl ChangeTrace {
             let indexes = iterate_indexes(index, *end_index, states.len());
             let expected_trace = indexes.clone().chain([*end_index]).map(|index| states[index].rip);
             let pages = watch.copy_pages();
-            let score = score_refusal(repeated_context, watch, addresses, expected_trace);
-            indexes.for_each(|index| scores[index] += score);
+            let mut score =
+                score_refusal(repeated_context.clone(), watch, addresses, expected_trace.clone());
             watch.restore_pages(&pages);
+            // A counter of several permits refuses a thread only at zero.
+            if score == 0 && is_exchange_add(watch.memory, repeated_context.registers.rip) {
+                for &address in addresses {
+                    watch
+                        .memory
+                        .write_value(address, 0_u8)
+                        .expect("the cycle has written the byte");
+                }
+                score = score_refusal(repeated_context, watch, addresses, expected_trace) / 2;
+                watch.restore_pages(&pages);
+            }
+            indexes.for_each(|index| scores[index] += score);
         }
         watch.restore_pages(&start_pages);
         scores
