@@ -40,7 +40,7 @@ Each detection of a spin adds a dry run for each effective atomic instruction. T
 
 **Open.**
 
-- A waiter that counts its retries and makes no syscall causes preemptions if the default phase is wrong. The known case is a reader-writer lock that counts down to a negative limit and is compiled with `-O0`.
+- A waiter that counts its retries and makes no syscall causes preemptions if the default phase is wrong. The known case is a reader-writer lock that counts down to a negative limit and is compiled with `-O0`. Release 0.2.0 runs it without one.
   `a_counting_waiter_of_an_ambiguous_lock_is_not_preempted` is marked `should_panic`.
 - A lock that is no plain futex is still starved if its owner blocks only under it, for more than 12 ms each time. That looks like a worker with one job in each tick, which must get no handoff (ZT2).
   `a_lock_with_a_condition_variable_and_a_slow_owner_is_available` is marked `should_panic`. With two such owners of one Java lock, the tick had gaps of up to 4.8 s.

@@ -225,7 +225,7 @@ pub fn find_spin(
         && let Some(previous) = cycle.take().and_then(|cycle| cycle.phases)
     {
         phases.inherit_default(&previous);
-        phases.move_thread(context, memory, phases.default_index);
+        phases.move_thread(context, memory, phases.default_index, &[]);
     }
     *cycle = Some(Cycle {
         length,

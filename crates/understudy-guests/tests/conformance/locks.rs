@@ -91,3 +91,8 @@ fn a_counting_writer_gets_a_lock_whose_readers_count_up_or_down() {
     check_lock(&Guest::build_command("lock_matrix.cpp -O0 additive count plain 1"));
     check_lock(&Guest::build_command("lock_matrix.cpp -O0 biased count plain 1"));
 }
+
+#[test]
+fn a_reader_that_leaves_its_cycle_in_a_trial_stops_outside_its_lock() {
+    check_lock(&Guest::build_command("lock_matrix.cpp try_rwlock count plain 2"));
+}

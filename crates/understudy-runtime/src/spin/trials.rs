@@ -75,19 +75,23 @@ impl Phases {
     }
 
     /// Steps `context` to the phase `index`. Returns false if it has left its cycle. It then stops where the
-    /// shared bytes have the values of that phase, if that is near.
+    /// shared bytes have `origin_values` or those of the default phase, if that is near.
     pub(super) fn move_thread(
         &mut self,
         context: &mut Context,
         memory: &mut AddressSpace,
         index: usize,
+        origin_values: &[u8],
     ) -> bool {
         let mut offset = self.list[std::mem::replace(&mut self.current_index, index)].offset;
         while offset != self.list[index].offset {
             offset = (offset + 1) % self.trace.len();
             if !step_poller(context, memory) || context.registers.rip != self.trace[offset].0 {
                 for _ in 0..TRIAL_LENGTH {
-                    if self.matches_memory(index, memory) || !step_poller(context, memory) {
+                    if self.matches_memory(self.default_index, memory)
+                        || read_bytes(memory, &self.shared_addresses) == origin_values
+                        || !step_poller(context, memory)
+                    {
                         break;
                     }
                 }
@@ -136,7 +140,8 @@ fn verify_poller(thread: &Thread, memory: &mut AddressSpace) -> bool {
 /// A poller during a trial.
 struct MovedPoller {
     id: ThreadId,
-    /// Its shared bytes at the start of the trial.
+    /// Its shared bytes before its move, and after it.
+    origin_values: Vec<u8>,
     values: Vec<u8>,
     /// Whether the current thread has changed them.
     was_changed: bool,
@@ -276,7 +281,7 @@ impl Executor<'_> {
         }
         for poller in pollers.iter().rev() {
             let has_ended_wait = was_preempted && poller.was_changed && result != Ok(false);
-            self.move_poller(poller.id, |phases, _| {
+            self.move_poller(poller.id, &poller.origin_values, |phases, _| {
                 let has_ended_spin =
                     is_spinning_waiter && poller.was_changed && has_deviated && phases.is_ambiguous;
                 if poller.was_acquired || has_ended_wait || has_ended_spin {
@@ -298,7 +303,9 @@ impl Executor<'_> {
         });
         ids.sort_by_key(|&id| draw_number([id.into(), trial_count], usize::MAX));
         let move_poller = |id: ThreadId| {
-            let values = self.move_poller(id, |phases, memory| {
+            let phases = get_phases(self.task.threads.find_thread(id)?)?;
+            let origin_values = read_bytes(self.memory, &phases.shared_addresses);
+            let values = self.move_poller(id, &origin_values, |phases, memory| {
                 let count = phases.list.len();
                 let distance = match trial_count % 2 {
                     0 => draw_number([trial_count, id.into()], count),
@@ -309,7 +316,7 @@ impl Executor<'_> {
                     !phases.is_ambiguous && !phases.matches_memory(phases.current_index, memory);
                 (distance != 0 && !would_wait).then_some((phases.default_index + distance) % count)
             })?;
-            Some(MovedPoller { id, values, was_changed: false, was_acquired: false })
+            Some(MovedPoller { id, origin_values, values, was_changed: false, was_acquired: false })
         };
         ids.into_iter().filter_map(move_poller).collect()
     }
@@ -318,12 +325,13 @@ impl Executor<'_> {
     fn move_poller(
         &mut self,
         id: ThreadId,
+        origin_values: &[u8],
         select_phase: impl FnOnce(&mut Phases, &AddressSpace) -> Option<usize>,
     ) -> Option<Vec<u8>> {
         let thread = self.task.threads.find_thread(id)?;
         let phases = thread.last_cycle.as_mut()?.phases.as_mut()?;
         let index = select_phase(phases, self.memory)?;
-        if phases.move_thread(&mut thread.context, self.memory, index) {
+        if phases.move_thread(&mut thread.context, self.memory, index, origin_values) {
             return Some(read_bytes(self.memory, &phases.shared_addresses));
         }
         thread.spin_length = None;
