@@ -25,7 +25,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// The count that suffices while such handoffs have an effect.
 const STARVED_WAKE_COUNT: u64 = 2;
 /// The bound on the mean interval of those wake-ups. A worker that gets a job in each tick waits again too.
-const MAX_WAKE_INTERVAL_NANOSECONDS: u64 = 12_000_000;
+const MAX_WAKE_INTERVAL_NANOSECONDS: u64 = 2_500_000;
 /// The wake-ups that such a handoff covers: that of a condition variable, and that of its mutex.
 const HANDOFF_WAKE_COUNT: u32 = 2;
 

@@ -178,7 +178,7 @@ impl ChangeTrace {
                         .write_value(address, 0_u8)
                         .expect("the cycle has written the byte");
                 }
-                score = score_refusal(repeated_context, watch, addresses, expected_trace) / 2;
+                score = score_refusal(repeated_context, watch, addresses, expected_trace).min(1);
                 watch.restore_pages(&pages);
             }
             indexes.for_each(|index| scores[index] += score);

@@ -28,12 +28,15 @@ const RUNS_PER_TRIAL: usize = 8;
 /// The least time between two trials or sweeps of one thread, for each thread of the process.
 const TRIAL_INTERVAL_NANOSECONDS: u64 = 4_000_000;
 const SWEEP_INTERVAL_NANOSECONDS: u64 = 100_000_000;
+/// A trial single-steps the cycles of all pollers. Each multiple of this many steps in them prolongs both
+/// intervals, and a sweep has only the trials that cover four times as many, unless it defers an abort.
+const STEP_BUDGET: usize = 256;
 /// The sweeps after a syscall that do not wait for their interval.
 const MAX_EARLY_SWEEP_COUNT: u32 = 4;
 /// The sweeps of a thread without a syscall, after which a process that only spins counts as hung.
 const MAX_FINAL_SWEEP_COUNT: u32 = 32;
 
-/// When a thread has its next trials. A sweep is a series of trials that covers every phase.
+/// When a thread has its next trials. A sweep is a series of trials that takes the phases in turn.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TrialSchedule {
     run_count: u64,
@@ -157,6 +160,12 @@ impl Executor<'_> {
         threads.filter_map(|thread| Some((thread.id, get_phases(thread)?)))
     }
 
+    /// Returns the total length of the cycles of the pollers other than the current thread.
+    fn count_poller_steps(&self) -> usize {
+        let pollers = self.iterate_pollers(self.task.threads.get_current_id());
+        pollers.map(|(_, phases)| phases.trace.len()).sum()
+    }
+
     /// Returns the spinning threads that may wait for a phase of a poller.
     fn iterate_spinning_waiters(&self) -> impl Iterator<Item = &Thread> {
         (self.task.threads.iterate_runnable_threads()).filter(|thread| {
@@ -194,7 +203,9 @@ impl Executor<'_> {
             return self.run_sweep().map(drop);
         }
         let now = self.task.clock.get_time();
-        let interval = TRIAL_INTERVAL_NANOSECONDS * threads.get_thread_count() as u64;
+        let cost_factor = 1 + self.count_poller_steps() / STEP_BUDGET;
+        let interval =
+            TRIAL_INTERVAL_NANOSECONDS * (cost_factor * threads.get_thread_count()) as u64;
         let schedule = &mut self.task.threads.get_current_mut().trial_schedule;
         schedule.run_count += 1;
         if now < schedule.next_trial_time
@@ -212,12 +223,15 @@ impl Executor<'_> {
         if self.iterate_pollers(threads.get_current_id()).next().is_none() {
             return Probe::Spinning(length);
         }
-        let interval = SWEEP_INTERVAL_NANOSECONDS * threads.get_thread_count() as u64;
+        let cost_factor = 1 + self.count_poller_steps() / STEP_BUDGET;
+        let interval =
+            SWEEP_INTERVAL_NANOSECONDS * (cost_factor * threads.get_thread_count()) as u64;
         let thread = self.task.threads.get_current_mut();
         let schedule = &mut thread.trial_schedule;
         // A poller probably gets its locks, and a sweep can cost another detection of its spin.
         let is_poller = thread.last_cycle.as_ref().is_some_and(|cycle| cycle.phases.is_some());
-        let is_early = !is_poller && schedule.sweep_count < MAX_EARLY_SWEEP_COUNT;
+        let is_early =
+            !is_poller && cost_factor == 1 && schedule.sweep_count < MAX_EARLY_SWEEP_COUNT;
         if now < schedule.next_sweep_time && !is_early {
             return Probe::Spinning(length);
         }
@@ -250,7 +264,12 @@ impl Executor<'_> {
     fn run_sweep(&mut self) -> Result<bool, Exit> {
         let pollers = self.iterate_pollers(self.task.threads.get_current_id());
         let phase_count = pollers.map(|(_, phases)| phases.list.len()).max().unwrap_or(1);
-        for _ in 0..2 * (phase_count - 1) {
+        let max_trial_count = match self.task.threads.get_current().trial_schedule.final_sweep_count
+        {
+            0 => (4 * STEP_BUDGET).div_ceil(self.count_poller_steps().max(1)),
+            _ => usize::MAX,
+        };
+        for _ in 0..max_trial_count.min(2 * (phase_count - 1)) {
             if self.run_trial()? {
                 return Ok(true);
             }
