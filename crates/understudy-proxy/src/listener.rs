@@ -1,5 +1,6 @@
 //! The sockets on which local clients reach the proxy.
 
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
@@ -108,9 +109,11 @@ pub(crate) struct Listener {
     pub(crate) socket: ListenerSocket,
     /// The latest route that a session has learned, with which new sessions skip the locate request.
     route: Option<(MatchId, Route)>,
-    /// The TCP client that waits for a session that is closing, and the time of its accept. Further ones
+    /// The TCP client that waits for a session that is closing, and since when it waits. Further ones
     /// wait in the accept queue.
     pub(crate) waiting_client: Option<(mio::net::TcpStream, SocketAddr, HostTime)>,
+    /// Since when each connection in the accept queue has waited. The listen backlog bounds the length.
+    pub(crate) arrival_times: VecDeque<HostTime>,
 }
 
 impl Listener {
@@ -140,7 +143,16 @@ impl Listener {
                 )
             }
         };
-        Ok((Self { forwarding, socket, route: None, waiting_client: None }, local_address))
+        Ok((
+            Self {
+                forwarding,
+                socket,
+                route: None,
+                waiting_client: None,
+                arrival_times: VecDeque::new(),
+            },
+            local_address,
+        ))
     }
 
     pub(crate) fn get_descriptor(&self) -> RawFd {

@@ -117,6 +117,10 @@ impl TcpPeer {
                 self.client_state = state.or(self.client_state).and(Some(PeerSocketState::Closed));
                 self.next_lookup_at = None;
             }
+            // `peer_addr` fails after a reset, or once the client has sent its FIN and acknowledged that of the proxy.
+            Err(error) if error.kind() == io::ErrorKind::NotConnected => {
+                (self.client_state, self.next_lookup_at) = (Some(PeerSocketState::Closed), None);
+            }
             Err(error) => tracing::debug!(%error, "cannot look up the socket of a local client"),
         }
     }
@@ -322,6 +326,10 @@ mod tests {
     impl TcpPeer {
         pub(crate) fn has_received_fin(&self) -> bool {
             self.is_read_closed
+        }
+
+        pub(crate) fn is_connected(&self) -> bool {
+            self.stream.peer_addr().is_ok()
         }
 
         /// Gives the peer the state that the lookup of a client on another host leaves.

@@ -353,7 +353,9 @@ impl Worker {
         let (mut stream, source, accepted_at) = match listener.waiting_client.take() {
             Some(client) => client,
             None => match tcp_listener.accept() {
-                Ok((stream, source)) => (stream, source, now),
+                Ok((stream, source)) => {
+                    (stream, source, listener.arrival_times.pop_front().unwrap_or(now))
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => return Ok(true),
                 Err(error) => return Err(error),
@@ -362,18 +364,24 @@ impl Worker {
         let (token, port) = (&listener.forwarding.token, listener.forwarding.port);
         // A client that closes and connects again is faster than the commit of its leave.
         let has_closing_session = listener.has_closing_session();
-        if !listener.has_session_capacity()
+        let has_capacity = listener.has_session_capacity();
+        if has_capacity {
+            // `MAX_ACCEPT_DELAY` restarts, so that no client of a queue that advances is refused.
+            listener.arrival_times.clear();
+        }
+        if !has_capacity
             && now - accepted_at < MAX_ACCEPT_DELAY
             && let client_count = 1 + count_queued_connections(tcp_listener).unwrap_or(0)
             && let has_local_candidate = self.table.make_room_for_tcp_client(now, index, client_count)
             // A local candidate that is not leaving after `LOCAL_EVICTION_TIMEOUT` is still active.
             && let needs_other_listener = (!has_local_candidate || now - accepted_at >= LOCAL_EVICTION_TIMEOUT && self.table.count_leaving_sessions(index) == 0)
             && ((needs_other_listener && token.evict_half_closed_sessions(port, client_count))
-                || has_local_candidate
                 || has_closing_session
                 || (now - accepted_at < CLOSE_DETECTION_DELAY && listener.has_other_tcp_port())
-                || token.request_eviction(port))
+                || (needs_other_listener && token.request_eviction(port))
+                || has_local_candidate)
         {
+            listener.arrival_times.resize(client_count - 1, now);
             listener.waiting_client = Some((stream, source, accepted_at));
             self.listener_timers.set_deadline(index, now + ACCEPT_RETRY_DELAY);
             return Ok(false);

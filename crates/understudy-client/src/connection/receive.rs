@@ -118,12 +118,12 @@ impl Connection {
         if data.flags.extends_window {
             self.inputs.extend_window();
         }
+        let is_incomplete = self.inputs.get_received_offset() < stream_length;
         if self.inputs.get_received_offset() > previous_input_offset {
             let next_deadline = self.now + LINGER_TIMEOUT;
             if let Some(Closing::Lingering { deadline, is_extensible: true }) = &mut self.closing {
                 *deadline = next_deadline;
             }
-            let is_incomplete = self.inputs.get_received_offset() < stream_length;
             self.retransmission_deadline =
                 self.retransmission_deadline.and(is_incomplete.then_some(next_deadline));
         }
@@ -131,7 +131,9 @@ impl Connection {
             let input_deadline = data.flags.input_deadline;
             *relay = RelayState {
                 bundle_destination: data.flags.accepts_bundles.then_some(source),
-                has_unlogged_inputs: data.flags.has_unlogged_inputs,
+                // A new primary sets the flag only after it has received those inputs again.
+                has_unlogged_inputs: data.flags.has_unlogged_inputs
+                    || (relay.has_unlogged_inputs && is_incomplete),
                 is_frozen: data.flags.is_frozen,
                 timing_sample: Some(TimingSample {
                     epoch: self.epoch,

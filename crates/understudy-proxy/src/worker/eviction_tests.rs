@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use socket2::SockRef;
@@ -12,6 +13,7 @@ use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketTyp
 use understudy_protocol::player::stream::{Frame, STREAM_WINDOW_BYTES, StreamBuffer};
 
 use super::*;
+use crate::session::CLOSING_TIMEOUT;
 use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
 use crate::{Forwarding, SharedToken};
 
@@ -26,6 +28,7 @@ struct Fixture {
     listen_address: SocketAddr,
     primary_socket: UdpSocket,
     key: SessionKey,
+    epoch: Epoch,
     packet_number: u64,
     /// The content of each packet of the primary, whose program reads nothing.
     received_offset: u64,
@@ -58,6 +61,7 @@ impl Fixture {
             listen_address,
             primary_socket,
             key,
+            epoch: Epoch(1),
             packet_number,
             received_offset,
             flags,
@@ -88,7 +92,7 @@ impl Fixture {
             packet_type: PacketType::ServerData,
             match_id: None,
             session_id: self.key.get_session_id(),
-            epoch: Epoch(1),
+            epoch: self.epoch,
             packet_number: self.packet_number,
             identity: None,
         };
@@ -199,6 +203,35 @@ fn a_half_closed_client_is_evicted_only_after_it_has_closed_its_socket() {
 }
 
 #[test]
+fn a_half_closed_client_is_evicted_after_the_end_of_the_updates() {
+    let (mut fixture, mut client) = Fixture::connect_client(1);
+    fixture.received_offset = WHOLE_STREAM_OFFSET;
+    client.shutdown(Shutdown::Write).unwrap();
+    let _waiting_client = fixture.connect_waiting_client();
+    fixture.updates.push_frame(Frame::Message(b"answer"));
+    fixture.updates.push_frame(Frame::End);
+    fixture.wait_until(|it| matches!(&it.peer, Peer::Tcp(peer) if !peer.is_connected()));
+    fixture.run_for(EVICTION_SILENCE * 3 / 2);
+    assert!(fixture.is_leaving());
+    assert_eq!(io::read_to_string(&mut client).unwrap(), "answer");
+}
+
+#[test]
+fn a_half_closed_client_delays_the_eviction_of_a_udp_client_until_the_closing_timeout() {
+    let (mut fixture, client) = Fixture::connect_client(2);
+    let (_, permit) = fixture.worker.listeners[0].forwarding.token.reserve_session(UDP_PORT);
+    let eviction_flag = permit.offer_eviction(UDP_PORT.transport);
+    fixture.received_offset = WHOLE_STREAM_OFFSET;
+    client.shutdown(Shutdown::Write).unwrap();
+    let _waiting_client = fixture.connect_waiting_client();
+    fixture.run_for(CLOSING_TIMEOUT - ITERATION_INTERVAL);
+    assert!(!eviction_flag.load(Ordering::Relaxed));
+    fixture.run_for(ITERATION_INTERVAL);
+    assert!(eviction_flag.load(Ordering::Relaxed));
+    assert!(!fixture.is_leaving());
+}
+
+#[test]
 fn a_closed_client_whose_upload_exceeds_the_socket_buffer_makes_room_for_another() {
     let (mut fixture, mut client) = Fixture::connect_client(1);
     fixture.stall_upload(&mut client);
@@ -226,6 +259,43 @@ fn a_closed_client_is_not_evicted_while_the_primary_has_unlogged_inputs() {
     fixture.flags.has_unlogged_inputs = false;
     fixture.run_for(ITERATION_INTERVAL);
     assert!(fixture.is_leaving());
+}
+
+#[test]
+fn a_closed_client_is_not_evicted_while_it_resends_unlogged_inputs_to_a_new_primary() {
+    let (mut fixture, client) = Fixture::connect_client(1);
+    drop(client);
+    (fixture.received_offset, fixture.flags.has_unlogged_inputs) = (WHOLE_STREAM_OFFSET, true);
+    let _waiting_client = fixture.connect_waiting_client();
+    fixture.run_for(3 * EVICTION_SILENCE);
+    fixture.epoch = Epoch(2);
+    (fixture.received_offset, fixture.flags.has_unlogged_inputs) = (0, false);
+    fixture.run_for(ITERATION_INTERVAL);
+    assert!(!fixture.is_leaving(), "the upload is cut");
+    fixture.received_offset = WHOLE_STREAM_OFFSET;
+    fixture.run_for(ITERATION_INTERVAL);
+    assert!(fixture.is_leaving());
+}
+
+#[test]
+fn the_accept_delay_includes_the_time_in_the_accept_queue_since_the_last_admission() {
+    for has_admission in [false, true] {
+        let (mut fixture, client) = Fixture::connect_client(1);
+        fixture.received_offset = WHOLE_STREAM_OFFSET;
+        client.shutdown(Shutdown::Write).unwrap();
+        let _waiting_client = fixture.connect_waiting_client();
+        let _queued_client = TcpStream::connect(fixture.listen_address).unwrap();
+        let ListenerSocket::Tcp(socket) = &fixture.worker.listeners[0].socket else {
+            unreachable!()
+        };
+        while count_queued_connections(socket).unwrap() == 0 {}
+        fixture.run_for(MAX_ACCEPT_DELAY - ITERATION_INTERVAL);
+        if has_admission {
+            fixture.worker.listeners[0].forwarding.token.replace_token(create_token(1, 1, 2));
+        }
+        fixture.run_for(2 * ITERATION_INTERVAL);
+        assert_eq!(fixture.worker.listeners[0].waiting_client.is_some(), has_admission);
+    }
 }
 
 #[test]
