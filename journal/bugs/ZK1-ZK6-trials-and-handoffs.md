@@ -45,9 +45,10 @@ Each detection of a spin adds a dry run for each effective atomic instruction. T
 - A lock that is no plain futex is still starved if its owner blocks only under it, for more than 2.5 ms each time. That looks like a worker with one job in each tick, which must get no handoff (ZT2).
   `a_lock_with_a_condition_variable_and_a_slow_owner_is_available` is marked `should_panic`. With two such owners of one Java lock, the tick had gaps of up to 4.8 s.
 
-**Regressions of the first version**, found by an independent test of it, run by a model. Only its scripts show them.
+**Regressions of the first version**, found by an independent test of it, run by a model. Only its scripts show QK1 to QK5.
 
 - QK1, QK5: sweeps beside pollers with long cycles froze a match for up to 6.7 s. Trials now have a budget of steps.
 - QK2 to QK4: workers that were woken 120 times a second got handoffs, which slowed a pool, or caused preemptions at a spinlock that counts its retries.
-  The bound on the mean interval fell from 12 to 2.5 ms, so the cause remains above 400 wake-ups a second.
-- QK6, open: a poller that finds a job during a trial can be left under its spinlock, which causes a preemption if a waiter counts its retries.
+  The bound on the mean interval fell from 12 to 2.5 ms, a process gets one such attempt in 100 ms, and `rep` is no wait loop.
+  QK4 remains above 400 wake-ups a second: a worker that reaches its waker's counting spinlock after the probes causes one preemption.
+- QK6: a poller that found a job during a trial was left under its spinlock. It now runs before the thread of the trial. Test: `a_poller_that_finds_a_job_in_a_trial_causes_no_preemption`.

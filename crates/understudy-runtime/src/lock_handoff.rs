@@ -68,7 +68,7 @@ impl WakeHistory {
     }
 
     /// Counts a wake-up at `now`, and returns whether the thread needs a handoff for its lack of progress.
-    fn count_wake(&mut self, now: GuestTime) -> bool {
+    fn count_wake(&mut self, now: GuestTime, next_attempt_time: &mut GuestTime) -> bool {
         if let Some(count) = self.remaining_handoff_count {
             self.remaining_handoff_count = Some(count.saturating_sub(1));
             return count > 0;
@@ -86,8 +86,12 @@ impl WakeHistory {
             false => {
                 self.idle_wake_count >= MIN_IDLE_WAKE_COUNT << self.backoff_exponent
                     && elapsed >= MIN_IDLE_NANOSECONDS
+                    && now >= *next_attempt_time
             }
         };
+        if is_starved && !self.was_starved {
+            *next_attempt_time = GuestTime(now.0.saturating_add(MIN_IDLE_NANOSECONDS));
+        }
         if is_starved {
             (self.idle_wake_count, self.remaining_handoff_count) =
                 (0, Some(HANDOFF_WAKE_COUNT - 1));
@@ -115,6 +119,8 @@ pub struct Handoffs {
     recipients: Vec<(ThreadId, u32)>,
     /// Whether the probes have ever missed a spin. Every handoff then ends with its probes.
     has_missed_spin: bool,
+    /// The earliest time of a handoff to any thread that only appears to starve, which bounds their cost.
+    next_attempt_time: GuestTime,
 }
 
 impl Handoffs {
@@ -135,14 +141,17 @@ impl Executor<'_> {
             return;
         }
         let threads = &mut self.task.threads;
+        let mut next_attempt_time = threads.handoffs.next_attempt_time;
         let Some(history) = threads.find_thread(id).map(|it| &mut it.wake_history) else { return };
         let was_retaken = history.retaken_address.take() == Some(address);
-        let is_handoff = history.count_wake(self.task.clock.get_time()) || was_retaken;
+        let is_handoff =
+            history.count_wake(self.task.clock.get_time(), &mut next_attempt_time) || was_retaken;
         if let Ok(value) = self.memory.read_value::<u32>(address) {
             let distance = value.abs_diff(history.expected_value);
             let waker = threads.get_current_id();
             threads.handoffs.wakes.push(Wake { waker, thread: id, address, distance, is_handoff });
         }
+        threads.handoffs.next_attempt_time = next_attempt_time;
     }
 
     /// Begins the handoffs of the last syscall, and evaluates the wake-ups once their waker is switched out.

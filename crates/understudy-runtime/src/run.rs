@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rand_chacha::rand_core::Rng;
+use understudy_kernel::ThreadId;
 use understudy_protocol::log::MachineVersion;
 
 use crate::clock::ClockKind;
@@ -55,6 +56,8 @@ enum Stop {
     Spinning(usize),
     /// It appears to wait for the thread that has handed it the CPU.
     EndingHandoff,
+    /// These pollers must release the locks that they took in its trial.
+    AwaitingPollers(Vec<ThreadId>),
     /// It has run `MAX_EMULATION_COUNT` emulated instructions.
     Emulating,
     Preempted,
@@ -121,6 +124,10 @@ impl Executor<'_> {
                 self.task.threads.yield_spinning();
             }
             Stop::EndingHandoff => self.task.threads.yield_current(),
+            Stop::AwaitingPollers(ids) => {
+                self.task.threads.record_progress();
+                ids.into_iter().for_each(|id| self.task.threads.move_to_front(id));
+            }
             Stop::Emulating => {
                 self.task.clock.add_cost(MAX_EMULATION_COUNT * TRAP_NANOSECONDS);
                 self.task.threads.record_progress();
@@ -189,6 +196,13 @@ impl Executor<'_> {
             }
         }
 
+        let thread = self.task.threads.get_current_mut();
+        let ids = thread.trial_schedule.take_interrupted_pollers();
+        if !ids.is_empty() {
+            return finish_clock_read(thread, self.memory)
+                .map_or(Stop::AwaitingPollers(ids), Stop::Exited);
+        }
+
         let mut moved_address = self.find_moved_address();
         let mut run_time = RunTime { first_tick: None, next_probe_tick_count: 1 };
         let mut emulation_count = 0;
@@ -230,12 +244,10 @@ impl Executor<'_> {
             Probe::Spinning(length) => Stop::Spinning(length),
             Probe::Exited(exit) => return Stop::Exited(exit),
             Probe::Working => {
-                while vdso::contains_address(context.registers.rip) {
-                    if let Some(exit) = cpu::step_guest(context, self.memory) {
-                        return Stop::Exited(exit);
-                    }
+                match finish_clock_read(self.task.threads.get_current_mut(), self.memory) {
+                    Some(exit) => return Stop::Exited(exit),
+                    None => Stop::EndingHandoff,
                 }
-                Stop::EndingHandoff
             }
         };
         self.task.threads.handoffs.end_current();
@@ -420,6 +432,15 @@ impl Executor<'_> {
         };
         Fault { signal, code, error_code: fault.error_code & PAGE_FAULT_ERROR_BITS, ..fault }
     }
+}
+
+/// Steps `thread` out of the vDSO, so that it can be switched out.
+fn finish_clock_read(thread: &mut Thread, memory: &mut AddressSpace) -> Option<Exit> {
+    let mut exit = None;
+    while exit.is_none() && vdso::contains_address(thread.context.registers.rip) {
+        exit = cpu::step_guest(&mut thread.context, memory);
+    }
+    exit
 }
 
 /// Returns the longest cycle to look for in a `thread` that has run for `tick_count` ticks.

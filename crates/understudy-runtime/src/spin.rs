@@ -166,6 +166,8 @@ pub fn detect_wait_loop(
         if let Some(exit) = step_guest(context, memory) {
             return Err(exit);
         }
+        // A step runs one iteration of a `rep` instruction.
+        has_constant_conditions &= context.registers.rip != rip;
     }
     let is_in_loop =
         2 * latest_flags.len() <= step_count && latest_flags.contains_key(&context.registers.rip);

@@ -96,3 +96,8 @@ fn a_counting_writer_gets_a_lock_whose_readers_count_up_or_down() {
 fn a_reader_that_leaves_its_cycle_in_a_trial_stops_outside_its_lock() {
     check_lock(&Guest::build_command("lock_matrix.cpp try_rwlock count plain 2"));
 }
+
+#[test]
+fn a_poller_that_finds_a_job_in_a_trial_causes_no_preemption() {
+    check_lock(&Guest::build_command("job_under_spinlock.c"));
+}

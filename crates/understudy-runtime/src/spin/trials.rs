@@ -2,7 +2,7 @@
 //!
 //! A poller is a thread in a spin with several [`Phases`]. In a trial, the pollers step to other phases, the
 //! current thread is single-stepped for a bounded length, and the pollers step back. That is a valid
-//! interleaving whatever the phases mean, and a phase that holds a lock delays no thread beyond the trial.
+//! interleaving whatever the phases mean. A poller that cannot step back, since it has found work, runs first.
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -46,9 +46,15 @@ pub struct TrialSchedule {
     /// The sweeps since the last syscall, and those of them that have deferred an abort.
     sweep_count: u32,
     final_sweep_count: u32,
+    /// The pollers that the latest trial has left outside their cycles, and probably under a lock.
+    interrupted_pollers: Vec<ThreadId>,
 }
 
 impl TrialSchedule {
+    pub fn take_interrupted_pollers(&mut self) -> Vec<ThreadId> {
+        std::mem::take(&mut self.interrupted_pollers)
+    }
+
     pub fn record_syscall(&mut self) {
         (self.sweep_count, self.final_sweep_count) = (0, 0);
     }
@@ -298,6 +304,7 @@ impl Executor<'_> {
             result =
                 detect_wait_loop(context, self.memory, TRIAL_LENGTH).map(|is_waiting| !is_waiting);
         }
+        let mut interrupted_pollers = Vec::new();
         for poller in pollers.iter().rev() {
             let has_ended_wait = was_preempted && poller.was_changed && result != Ok(false);
             self.move_poller(poller.id, &poller.origin_values, |phases, _| {
@@ -308,7 +315,17 @@ impl Executor<'_> {
                 }
                 Some(phases.default_index)
             });
+            if let Some(Thread { spin_length: None, last_cycle: Some(cycle), .. }) =
+                self.task.threads.find_thread(poller.id)
+                && let Some(phases) = &cycle.phases
+                && !phases.matches_memory(phases.default_index, self.memory)
+                && read_bytes(self.memory, &phases.shared_addresses) != poller.origin_values
+            {
+                interrupted_pollers.push(poller.id);
+            }
         }
+        self.task.threads.get_current_mut().trial_schedule.interrupted_pollers =
+            interrupted_pollers;
         result
     }
 
