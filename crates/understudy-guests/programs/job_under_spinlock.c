@@ -24,5 +24,10 @@ static void *run_jobs(void *argument) {
 int main(void) {
     pthread_t thread;
     pthread_create(&thread, NULL, run_jobs, NULL);
-    for (int tick = 1; tick <= 60; tick++) usleep(33333), published_tick = tick, acquire_lock(), is_locked = 0;
+    for (int tick = 1; tick <= 60; tick++) {
+        usleep(33333);
+        published_tick = tick;
+        acquire_lock();
+        is_locked = 0;
+    }
 }
