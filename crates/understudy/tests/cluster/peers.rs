@@ -108,7 +108,9 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         };
         // Most exchanges start with a well-formed request for a transfer of any kind.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..5));
-        let transfer = (descriptor.id, epoch, ReplicaId(random.u64(..)), kind, None::<ReplicaId>);
+        let (id, is_incremental) = (random.u64(..), epoch % 2 == 0);
+        let transfer =
+            (descriptor.id, epoch, ReplicaId(id), kind, None::<ReplicaId>, is_incremental);
         let process_load = (draw_integer(&mut random), None::<u32>, 0u64);
         let request = (0u8, transfer, descriptor, draw_integer(&mut random), process_load);
         // The agent asks itself for an unknown runtime, and is refused.
