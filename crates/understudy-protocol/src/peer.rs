@@ -247,6 +247,8 @@ pub struct Acknowledgement {
     /// Whether the follower knows that it cannot run the next record: its process hangs, or it has failed
     /// to fetch the content from this leader.
     pub is_blocked: bool,
+    /// A lower bound on the CPU time that the process has used in its running step.
+    pub step_cpu_milliseconds: u16,
     /// Whether the latest append of the other member had [`AppendUrgency::Reconfiguration`].
     pub has_competing_leader: bool,
     /// Whether the follower has decided to take over, and lacks an answer of the arbiter for its seal.

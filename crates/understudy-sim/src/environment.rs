@@ -36,6 +36,7 @@ pub(crate) struct SlotEnvironment<'a> {
     pub agent: &'a mut Agent,
     pub effects: &'a mut Vec<Effect>,
     pub is_process_blocked: bool,
+    pub process_cpu_time: Duration,
     pub process_bytes: u64,
     /// The agent that `Defect::FalseVerdict` reports as failed.
     pub misjudged_agent: Option<AgentId>,
@@ -110,6 +111,10 @@ impl Environment for SlotEnvironment<'_> {
 
     fn measure_process_bytes(&self) -> Option<u64> {
         Some(self.process_bytes)
+    }
+
+    fn read_process_cpu_time(&self) -> Option<Duration> {
+        Some(self.process_cpu_time)
     }
 
     fn is_process_blocked(&self) -> bool {

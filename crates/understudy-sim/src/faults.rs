@@ -164,6 +164,11 @@ impl World {
                 let plan = &mut self.matches[match_index].plan;
                 (plan.memory_bytes, plan.changing_bytes) = (size_bytes, size_bytes);
             }
+            (Fault::StarveProcess, Some(slot)) => {
+                let process = &mut self.slots[slot].process;
+                process.stopped_until = process.stopped_until.max(ends_at);
+                process.starved_interval = self.now..ends_at;
+            }
             (Fault::SpinProcess, Some(slot)) => {
                 let process = &mut self.slots[slot].process;
                 process.stopped_until = process.stopped_until.max(ends_at);

@@ -297,6 +297,8 @@ pub enum Fault {
     StopProcess,
     /// The match process finishes no step, although its host sees it run.
     SpinProcess,
+    /// Like `SpinProcess`, but the process uses no CPU time.
+    StarveProcess,
     /// The memory of the match grows to this many bytes, which no spare has received as pages.
     GrowMemory(u64),
     /// Paths of the host are impaired.

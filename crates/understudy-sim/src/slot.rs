@@ -53,6 +53,8 @@ pub(crate) struct Process {
     pub stopped_until: Time,
     /// The part of that time in which its host sees it blocked. In the rest it spins.
     pub blocked_until: Time,
+    /// The latest interval in which the process is runnable and gets no CPU.
+    pub starved_interval: std::ops::Range<Time>,
     pub is_dead: bool,
 }
 
@@ -99,6 +101,7 @@ impl World {
             log_digest: 0,
             stopped_until: 0,
             blocked_until: 0,
+            starved_interval: 0..0,
             is_dead: false,
         };
         self.insert_slot(host, Box::new(replica), process);
@@ -359,6 +362,12 @@ impl World {
             agent,
             effects: &mut effects,
             is_process_blocked: self.now < state.process.blocked_until,
+            process_cpu_time: {
+                let starved = &state.process.starved_interval;
+                std::time::Duration::from_nanos(
+                    self.now.min(starved.start) + self.now.saturating_sub(starved.end),
+                )
+            },
             process_bytes: self.matches[state.match_index].plan.memory_bytes,
             misjudged_agent,
         };

@@ -169,6 +169,10 @@ impl Environment for ShardEnvironment<'_> {
         understudy_supervisor::read_private_bytes(process_id).ok().map(|count| count as u64)
     }
 
+    fn read_process_cpu_time(&self) -> Option<Duration> {
+        self.steps.as_ref()?.read_cpu_time()
+    }
+
     fn is_process_blocked(&self) -> bool {
         let process_id = self.steps.as_ref().map(|steps| steps.get_process_id());
         // An interruptible sleep may mean that the process has just finished its step.

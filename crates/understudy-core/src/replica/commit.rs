@@ -134,10 +134,14 @@ impl Replica {
         let (sender, needs_answer) = (self.get_sender(), needs_lease || self.is_unsure_of_role());
         let min_lease_duration = self.get_min_lease_duration(context.now);
         let match_time = self.get_match_time(context.now);
+        // Either member may continue after a tie, so players may cause a takeover if this one cannot claim.
+        let allows_takeover =
+            self.has_won_tied_vote() && !context.environment.is_arbiter_answering(&self.descriptor);
         let RoleState::Primary(state) = &mut self.role else { return };
         if self.stage.is_sealed() {
             return;
         }
+        let is_drift_disputed = !allows_takeover && context.now >= state.drift_repeats_until;
         let channel = sender.open_channel(state.backup.member.replica, &state.backup.member.host);
         let leader = LeaderState {
             log: &self.log,
@@ -148,7 +152,7 @@ impl Replica {
                 .predecessor_digest
                 .map(|(step, _)| step)
                 .filter(|step| *step > state.progress.verified_step)
-                .or(state.progress.drift_step.filter(|_| context.now >= state.drift_repeats_until)),
+                .or(state.progress.drift_step.filter(|_| is_drift_disputed)),
             role: FollowerRole::Backup,
             pacing: Pacing::OnOutput,
             needs_answer,

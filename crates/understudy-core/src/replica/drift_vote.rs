@@ -78,6 +78,8 @@ pub(super) struct DriftVote {
     is_awaiting_former_member: bool,
     /// Whether a spare has had another result than the backup.
     is_backup_contradicted: bool,
+    /// Whether a spare has had the result of this primary.
+    is_primary_confirmed: bool,
     /// Whether such a spare cannot have copied damage of this primary.
     is_contradiction_independent: bool,
     /// Whether the wait for the spares has ended, and none has confirmed the backup.
@@ -189,6 +191,12 @@ impl Replica {
         self.get_drift_vote().is_some_and(|vote| vote.verdict == Verdict::BackupDrifted)
     }
 
+    /// Returns whether this primary has won a vote in which no spare had its result.
+    pub(super) fn has_won_tied_vote(&self) -> bool {
+        self.has_backup_lost_vote()
+            && self.get_drift_vote().is_some_and(|vote| !vote.is_primary_confirmed)
+    }
+
     /// Returns the drift backoff for the successor of this primary. After a migration it starts anew, since
     /// players would otherwise not hear that successor for long enough to report it.
     pub(super) fn get_successor_backoff(&self) -> Duration {
@@ -243,6 +251,7 @@ impl Replica {
             }
         }
         vote.is_backup_contradicted |= has_third_result || primary_step < Step(u64::MAX);
+        vote.is_primary_confirmed |= primary_step < Step(u64::MAX);
         vote.is_contradiction_independent |=
             has_third_result || primary_step <= self.get_last_intact_step();
         // Three different results show a program that is not deterministic, which a silent spare cannot decide.
@@ -358,6 +367,7 @@ impl Replica {
                     is_repeated,
                     is_awaiting_former_member: false,
                     is_backup_contradicted: false,
+                    is_primary_confirmed: false,
                     is_contradiction_independent: false,
                     is_unconfirmed: false,
                     is_takeover_overdue: false,

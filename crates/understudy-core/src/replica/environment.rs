@@ -52,6 +52,8 @@ pub trait Environment: PacketSink {
     fn submit_record(&mut self, record: &[u8]);
     /// Returns whether the match process is stopped, or waits in the kernel. It may take a syscall.
     fn is_process_blocked(&self) -> bool;
+    /// Returns the total CPU time of the match process. It may take a syscall.
+    fn read_process_cpu_time(&self) -> Option<Duration>;
     /// Returns the private memory of the match process. It may take a syscall.
     fn measure_process_bytes(&self) -> Option<u64>;
     /// Writes committed bytes of an artifact. They are the same on every replica.

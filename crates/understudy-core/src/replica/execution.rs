@@ -158,7 +158,7 @@ pub(super) struct ExecutedStep {
     /// The time that the process took for all local steps up to this one.
     cumulative_work: Duration,
     /// The update bytes of all local steps up to this one.
-    cumulative_update_bytes: u64,
+    pub cumulative_update_bytes: u64,
 }
 
 /// What a step means for replication.
@@ -185,6 +185,8 @@ pub(super) struct Execution {
     observed_at: HostTime,
     /// Whether the process was blocked in the running step at `observed_at`.
     pub is_blocked: bool,
+    /// The CPU time of the process at the first and the latest observation in the running step.
+    cpu_time_samples: Option<(Duration, Duration)>,
     /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
     history: VecDeque<ExecutedStep>,
     /// The latest values of the running memory digest, with their steps.
@@ -211,6 +213,7 @@ impl Execution {
             blocked_duration: Duration::ZERO,
             observed_at: now,
             is_blocked: false,
+            cpu_time_samples: None,
             history: VecDeque::from([latest]),
             memory_digests: VecDeque::new(),
         }
@@ -335,6 +338,7 @@ impl Execution {
         metadata.digest = digest;
         metadata.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
         self.is_blocked = false;
+        self.cpu_time_samples = None;
         let excess =
             std::mem::take(&mut self.blocked_duration).saturating_sub(MAX_BLOCKED_ALLOWANCE);
         self.history.push_back(ExecutedStep {
@@ -365,10 +369,19 @@ impl Execution {
         let since = self.observed_at.max(self.started_at);
         if !self.is_idle() && now - since >= BLOCKED_STEP_TIMEOUT {
             self.is_blocked = environment.is_process_blocked();
+            if let Some(cpu_time) = environment.read_process_cpu_time() {
+                self.cpu_time_samples.get_or_insert((cpu_time, cpu_time)).1 = cpu_time;
+            }
             let blocked_until = if self.is_blocked { now } else { running_since };
             self.blocked_duration += blocked_until - since;
             self.observed_at = now;
         }
+    }
+
+    /// Returns the CPU time between the first and the latest observation in the running step.
+    pub fn get_step_cpu_milliseconds(&self) -> u16 {
+        let (first, latest) = self.cpu_time_samples.unwrap_or_default();
+        u16::try_from(latest.saturating_sub(first).as_millis()).unwrap_or(u16::MAX)
     }
 
     fn get_cumulative_work(&self) -> Duration {

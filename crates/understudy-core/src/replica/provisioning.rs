@@ -39,7 +39,11 @@ const MAX_ABANDONED_COUNT: u32 = 2;
 /// The presumed speed of a snapshot, which is that of a link of 1 Gbit/s.
 const SNAPSHOT_BYTES_PER_MILLISECOND: u64 = 100 << 10;
 
-/// A snapshot never replaces a spare with this backlog or less. Its replay meets P5, whatever the link.
+/// A match up to this size has a short whole copy even on a slow link: 1.3 s at 50 Mbit/s.
+const MAX_RELEASED_SPARE_BYTES: u64 = 8 << 20;
+
+/// The replay of this backlog meets P5, whatever the link. A snapshot replaces such a spare only if there is
+/// another, and the match is within `MAX_RELEASED_SPARE_BYTES`.
 const MAX_REPLAYED_BACKLOG: Duration = Duration::from_millis(2_700);
 
 #[derive(Debug, Default)]
@@ -518,8 +522,10 @@ impl Replica {
     /// Returns the host of one of several spares that each need longer than a whole snapshot. Its process
     /// accepts no pages within a step, so the snapshot does not rely on it. The others continue to replay.
     fn release_lagging_spare(&mut self, environment: &impl Environment) -> Option<HostIdentity> {
+        let backlog = self.find_shortest_backlog()?;
         if self.list_candidates().count() < 2
-            || self.find_shortest_backlog() <= Some(self.estimate_snapshot_time())
+            || backlog <= self.estimate_snapshot_time()
+            || (backlog <= MAX_REPLAYED_BACKLOG && self.estimate_size() > MAX_RELEASED_SPARE_BYTES)
             || self.has_vote_winner()
         {
             return None;

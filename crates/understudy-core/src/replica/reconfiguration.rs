@@ -42,6 +42,8 @@ pub(super) struct Timeline {
     evidence: Option<&'static str>,
     /// The last step that the backup had been given, if its process computed at `decided_at`.
     overdue_step: Option<Step>,
+    /// Whether a lack of CPU may explain `overdue_step`.
+    was_backup_starved: bool,
     /// The same if it answered, and reported a gap in its log.
     undelivered_step: Option<Step>,
     /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
@@ -265,6 +267,7 @@ impl Replica {
                 .get_backup_progress()
                 .and_then(|it| it.find_unfinished_step(now))
                 .filter(|_| evidence == Some(BACKUP_LAG_EVIDENCE));
+            timeline.was_backup_starved = !self.has_backup_exceeded_local_work();
             tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
         } else if !reason.is_decided {
             (timeline.cause, timeline.decided_at) = (cause, None);
@@ -323,6 +326,7 @@ impl Replica {
             decided_at: None,
             evidence: None,
             overdue_step: None,
+            was_backup_starved: false,
             undelivered_step: None,
             min_snapshot_step: None,
         }
@@ -620,6 +624,7 @@ impl Replica {
                 _ => HostTime(0),
             },
             overdue_step: timeline.overdue_step,
+            was_previous_backup_starved: timeline.was_backup_starved,
             previous_agreed_step: self.get_agreed_step(),
             overrun_detector: OverrunDetector::default(),
             undelivered_step: timeline

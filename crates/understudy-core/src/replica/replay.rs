@@ -241,6 +241,7 @@ impl Replica {
                     is_queued: replay.backlog == Backlog::Queued,
                     is_blocked: (has_file_fault && replay.failed_source == Some(member.host.agent))
                         || (is_step_overdue && context.environment.is_process_blocked()),
+                    step_cpu_milliseconds: execution.get_step_cpu_milliseconds(),
                     has_competing_leader: claimant_count > usize::from(upstream.is_reconfiguring),
                     is_awaiting_arbiter,
                     was_preempted: replay.was_preempted,

@@ -53,6 +53,8 @@ pub(super) struct PrimaryState {
     pub drift_repeats_until: HostTime,
     /// A step up to which the previous backup or a spare has computed for long.
     pub overdue_step: Option<Step>,
+    /// Whether a lack of CPU on the previous backup may explain `overdue_step`.
+    pub was_previous_backup_starved: bool,
     /// The step from which on this primary and its previous backup had equal memory.
     pub previous_agreed_step: Step,
     pub overrun_detector: OverrunDetector,

@@ -85,6 +85,9 @@ pub(super) const COMPUTATION_VALIDITY: Duration = from_milliseconds(200);
 /// A backup that is preempted within this time after the end of the step on the primary is only slower.
 pub(super) const MIN_PREEMPTION_LAG: Duration = from_milliseconds(200);
 
+/// A step is longer on a backup if its CPU time there exceeds its duration on the primary by this much.
+pub(super) const MIN_EXCESS_CPU_TIME: Duration = from_milliseconds(20);
+
 /// A spare has stalled much earlier if its host sees the process blocked after this long in one step.
 pub(super) const BLOCKED_STEP_TIMEOUT: Duration = from_milliseconds(50);
 
@@ -149,6 +152,9 @@ pub(super) const MAX_FORMER_MEMBER_VOTE_TIMEOUT: Duration = from_milliseconds(1_
 /// The further time while the host of that member is alive. It offers itself only after a read of the record,
 /// and a read that a partition has lost must first time out.
 pub(super) const FORMER_MEMBER_RETURN_TIME: Duration = from_milliseconds(400);
+
+/// A failover, a search of players for this long and `MAX_FORMER_MEMBER_VOTE_TIMEOUT` reach the limit of P5.
+pub(super) const MIN_PLAYER_SEARCH_TIME: Duration = from_milliseconds(800);
 
 /// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
 /// At a first drift, a backup that runs and has a spare gets `FIRST_DRIFT_VOTE_TIMEOUT`.

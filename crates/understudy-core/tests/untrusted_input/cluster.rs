@@ -101,6 +101,10 @@ impl Environment for Effects {
         None
     }
 
+    fn read_process_cpu_time(&self) -> Option<Duration> {
+        None
+    }
+
     fn is_process_blocked(&self) -> bool {
         false
     }

@@ -189,3 +189,21 @@ fn snapshot_goes_beside_a_spare_that_runs_a_slow_tick() {
 fn snapshot_replaces_one_of_two_spares_that_run_a_slow_tick() {
     assert_short_freeze_after_slow_tick(SpareMode::Auto);
 }
+
+#[test]
+fn large_match_keeps_both_spares_that_run_a_slow_tick() {
+    for seed in 0..SEED_COUNT {
+        let run_faults = |faults| {
+            let mut scenario = Scenario::new(seed, 4, faults);
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.slow_tick) = (SpareMode::Auto, Some((90, 1_000 * MILLISECOND)));
+            (plan.memory_bytes, plan.changing_bytes) = (MEMORY_BYTES, MEMORY_BYTES);
+            run_scenario(scenario).unwrap()
+        };
+        // The tick begins after about 3.4 s. The late fault only keeps the run going beyond its end.
+        let undisturbed = run_faults(vec![plan_fault(7_000, Primary, Fault::StallTransfers, 0)]);
+        let crash_time = 3_500 + undisturbed.longest_gap / MILLISECOND;
+        let outcome = run_faults(vec![plan_fault(crash_time, Primary, Fault::Crash, 0)]);
+        assert_eq!(outcome.page_bytes.since_first_fault, 0, "seed {seed}");
+    }
+}

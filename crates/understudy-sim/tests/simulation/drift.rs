@@ -484,3 +484,15 @@ fn seeds_with_a_drift_and_further_faults_resume_within_3_s() {
 fn repair_uses_the_pages_of_a_second_spare_if_the_first_is_on_a_draining_host() {
     run_with_spinning_variant(generate_scenario(849_342)).unwrap();
 }
+
+#[test]
+fn players_replace_a_primary_without_the_arbiter_after_a_tied_vote() {
+    let create_partition = |remote| Fault::Network(remote, Direction::Both, Impairment::PARTITION);
+    let faults = [
+        plan_fault(START, Primary, create_partition(Remote::Arbiter), 8_000),
+        plan_fault(START, Primary, create_partition(Remote::Players), 8_000),
+        plan_fault(START, Primary, Fault::Drift, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Pages);
+    assert_freeze(&outcomes, 3_000);
+}

@@ -171,3 +171,9 @@ fn reports_of_players_do_not_let_a_damaged_backup_end_a_vote() {
         assert_intact_primary(&[run_scenario(generate_scenario(seed)).unwrap()]);
     }
 }
+
+/// Both members crash, and the player of a match without ticks needs 1.5 s to find the new primary.
+#[test]
+fn vote_after_the_loss_of_both_members_ends_within_3_s_of_the_last_update() {
+    assert_intact_primary(&[run_scenario(generate_scenario(176_674)).unwrap()]);
+}

@@ -298,3 +298,32 @@ fn primary_that_shortens_a_long_step_does_not_overwrite_a_preempted_backup_and_i
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the damaged state has won")]
+fn primary_that_ends_a_step_just_before_the_preemption_of_both_followers_loses() {
+    let computation =
+        Fault::ProlongTick { step_count: 1, step_duration: 150 * MILLISECOND, is_preempted: true };
+    let faults = [
+        plan_fault(DAMAGE_TIME, Primary, Fault::Drift, 0),
+        plan_fault(DAMAGE_TIME, Backup, computation, 0),
+        plan_fault(DAMAGE_TIME, Spare, computation, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+    assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
+}
+
+#[test]
+fn starved_backup_does_not_support_a_damaged_successor_in_a_long_step() {
+    let computation =
+        Fault::ProlongTick { step_count: 1, step_duration: 900 * MILLISECOND, is_preempted: false };
+    let faults = [
+        plan_fault(DAMAGE_TIME, Backup, Fault::StarveProcess, 20_000),
+        plan_fault(DAMAGE_TIME + 300, Spare, Fault::Drift, 0),
+        plan_fault(DAMAGE_TIME, Spare, computation, 0),
+        // The run then continues until the vote has ended.
+        plan_fault(DAMAGE_TIME + 18_000, Primary, Fault::StallTransfers, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+    assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
+}

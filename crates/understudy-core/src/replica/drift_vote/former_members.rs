@@ -14,7 +14,7 @@ use crate::replica::environment::Environment;
 use crate::replica::role::RoleState;
 use crate::replica::timeouts::{
     FORMER_MEMBER_RETURN_TIME, FORMER_MEMBER_VOTE_TIMEOUT, LOG_RETENTION,
-    MAX_FORMER_MEMBER_VOTE_TIMEOUT, STALL_TIMEOUT,
+    MAX_FORMER_MEMBER_VOTE_TIMEOUT, MIN_PLAYER_SEARCH_TIME, STALL_TIMEOUT,
 };
 
 /// The bound on the former members of a primary. On overflow the newest is omitted.
@@ -106,9 +106,29 @@ impl Replica {
             .any(|member| environment.get_health(member.agent) == PeerHealth::Alive);
         let return_time = if is_returning { FORMER_MEMBER_RETURN_TIME } else { Duration::ZERO };
         let copy_time = self.estimate_snapshot_time() - STALL_TIMEOUT;
-        (MAX_FORMER_MEMBER_VOTE_TIMEOUT + return_time)
-            .saturating_sub(copy_time)
-            .max(FORMER_MEMBER_VOTE_TIMEOUT)
+        let timeout = match self.could_players_be_searching() {
+            true => FORMER_MEMBER_VOTE_TIMEOUT,
+            false => MAX_FORMER_MEMBER_VOTE_TIMEOUT,
+        };
+        (timeout + return_time).saturating_sub(copy_time).max(FORMER_MEMBER_VOTE_TIMEOUT)
+    }
+
+    /// Returns whether output differs after a takeover and `MIN_PLAYER_SEARCH_TIME` without updates. Players may have
+    /// spent a part of the limit of P5 on the search for this primary, before their input started the vote.
+    fn could_players_be_searching(&self) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        let Some(drift) = state.progress.drift_step.and_then(|it| self.execution.find_step(it))
+        else {
+            return false;
+        };
+        let mut earlier_steps =
+            (0..drift.step.0).rev().map_while(|it| self.execution.find_step(Step(it))).peekable();
+        let update_bytes = earlier_steps.peek().map(|it| it.cumulative_update_bytes);
+        state.predecessor.is_some()
+            && drift.finished_at >= self.epoch_started_at + MIN_PLAYER_SEARCH_TIME
+            && earlier_steps
+                .take_while(|it| Some(it.cumulative_update_bytes) == update_bytes)
+                .any(|it| it.finished_at + MIN_PLAYER_SEARCH_TIME <= drift.finished_at)
     }
 
     /// Returns whether a former member could still return as the only voter.

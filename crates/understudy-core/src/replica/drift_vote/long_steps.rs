@@ -14,8 +14,8 @@ use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::{
     COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CONFIRMED_COMPUTATION_TIMEOUT,
-    CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE, MIN_PREEMPTION_LAG, SILENCE_TIMEOUT,
-    STALL_TIMEOUT,
+    CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE, MIN_EXCESS_CPU_TIME, MIN_PREEMPTION_LAG,
+    SILENCE_TIMEOUT, STALL_TIMEOUT,
 };
 
 /// The state of a primary whose backup has long finished its running step.
@@ -83,6 +83,17 @@ impl Replica {
             && self.list_voters().any(Spare::is_responsive)
     }
 
+    /// Returns whether the backup was preempted, or has used more CPU time in its running step than that took here.
+    pub(in crate::replica) fn has_backup_exceeded_local_work(&self) -> bool {
+        let answer = self.role.get_backup_progress().and_then(|it| it.get_acknowledgement());
+        answer.is_some_and(|answer| {
+            let local_work = (self.execution.sum_work_after(answer.executed_step))
+                .saturating_sub(self.execution.sum_work_after(answer.executed_step.get_next()));
+            let cpu_time = Duration::from_millis(answer.step_cpu_milliseconds.into());
+            answer.was_preempted || cpu_time >= local_work + MIN_EXCESS_CPU_TIME
+        })
+    }
+
     /// Returns the last step of the previous backup, if this one holds its record too and has not run it.
     pub(in crate::replica) fn find_shared_overdue_step(&self) -> Option<Step> {
         let RoleState::Primary(state) = &self.role else { return None };
@@ -134,6 +145,7 @@ impl Replica {
             && self.spares.spares.iter().any(is_computing)
         {
             state.overdue_step = Some(answer.executed_step);
+            state.was_previous_backup_starved = false;
         }
         let is_confirmed = is_backup_outvoted || Some(executed_step) < state.overdue_step;
         let last_deadline =

@@ -51,6 +51,7 @@ impl Replica {
         let overdue_step = self.find_shared_overdue_step();
         let RoleState::Primary(state) = &mut self.role else { return };
         if overdue_step.is_some()
+            && !state.was_previous_backup_starved
             && (state.progress.get_stall_deadline(&self.execution, self.observing_since))
                 .is_some_and(|deadline| deadline <= state.progress.computing_at)
         {
