@@ -191,6 +191,7 @@ impl Sweeper {
             return Ok(());
         }
         let path = self.host.store.get_directory(match_id);
+        self.host.store.discard_unwritten_bytes(match_id);
         start_file_operation(Arc::default(), move |_| remove_directory(&path)).await?;
         self.api.expiry.forget_end(match_id);
         // A transfer that has arrived since the start of the sweep has omitted the removed bytes.

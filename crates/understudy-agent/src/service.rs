@@ -135,6 +135,12 @@ async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Durati
     }
     sync_result.context("cannot sync the results of matches")?;
     node.get_store().join_all_segments(SEGMENT_JOIN_TIMEOUT).await;
+    if let file_count @ 1.. = node.get_store().count_unwritten_artifacts() {
+        return hand_over.context(format!(
+            "the exit discards output or recording bytes of {file_count} file(s) that the disk has \
+             refused, and the copy of results to other hosts is incomplete"
+        ));
+    }
     hand_over.context("results remain on this host, and are served again when its agent returns")
 }
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use understudy_arbiter::ListOptions;
-use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, SATURATION_THRESHOLD};
+use understudy_core::placement::{
+    CPU_SAMPLE_INTERVAL, LIVENESS_RENEWAL_INTERVAL, SATURATION_THRESHOLD,
+};
 use understudy_operator::api::{HostInfo, HostState};
 use understudy_protocol::compatibility::{CPU_SEPARATOR, has_same_protocols, is_first_release};
 use understudy_protocol::records::MatchRecord;
@@ -17,9 +19,13 @@ use understudy_protocol::records::MatchRecord;
 use super::ApiState;
 use super::error::ApiResult;
 
-/// The time in which every running host publishes its load.
-const LOAD_PUBLICATION_TIME: Duration =
-    LIVENESS_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
+/// The time until the load of a host includes a new process: its first sample, and three intervals.
+const CPU_MEASUREMENT_TIME: Duration = CPU_SAMPLE_INTERVAL.saturating_mul(4);
+
+/// The time in which every running host measures and publishes its load.
+const LOAD_PUBLICATION_TIME: Duration = CPU_MEASUREMENT_TIME
+    .saturating_add(LIVENESS_RENEWAL_INTERVAL)
+    .saturating_add(Duration::from_secs(1));
 
 /// The racks that a match needs to leave one and keep its members in different ones.
 const MIN_RACK_COUNT: usize = 3;
@@ -274,6 +280,14 @@ mod tests {
         );
         tokio::time::advance(LOAD_PUBLICATION_TIME).await;
         assert_eq!(gate.try_open(LOCAL_CLASS, &hosts, &pairs), Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stays_closed_while_a_published_load_can_omit_a_moved_process() {
+        let (gate, hosts) = (UpgradeGate::new(), create_fleet(&[1, 2, 3]));
+        // A rate needs four samples, and the latest publication can precede the fourth.
+        tokio::time::advance(Duration::from_secs(4) + LIVENESS_RENEWAL_INTERVAL).await;
+        assert!(gate.try_open(LOCAL_CLASS, &hosts, &MemberPairs::new()).is_err());
     }
 
     #[test]

@@ -130,6 +130,19 @@ fn find_valid_length(data: &File, checksums: File, is_same_boot: bool) -> io::Re
     }
 }
 
+/// Fails if this run has checksums for the segment at `path`, and they do not confirm all of its bytes.
+pub(super) fn verify_own_segment(path: &Path) -> io::Result<()> {
+    let checksums = match File::open(get_checksum_path(path, &RUN_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let data = File::open(path)?;
+    if find_valid_length(&data, checksums, false)? < data.metadata()?.len() {
+        return Err(io::Error::other(format!("{} fails its checksums", path.display())));
+    }
+    Ok(())
+}
+
 /// Makes the segment at `path`, which the earlier run `run_name` has written, valid without its checksums.
 /// If the disk does not allow that, it returns the length of the valid prefix.
 pub(super) fn recover_segment(path: &Path, run_name: &str) -> io::Result<Option<u64>> {

@@ -259,6 +259,20 @@ impl MatchStore {
         self.writer.unwritten_bytes.lock()
     }
 
+    /// Releases the bytes of all failed writes in the directory of `match_id`.
+    pub fn discard_unwritten_bytes(&self, match_id: MatchId) {
+        let (directory, mut buffer) = (self.get_directory(match_id), self.lock_unwritten_bytes());
+        for path in buffer.list_paths().iter().filter(|path| path.starts_with(&directory)) {
+            buffer.remove_range(path, 0..u64::MAX);
+        }
+    }
+
+    /// Returns the number of output files and recordings that have bytes of failed writes in memory.
+    pub fn count_unwritten_artifacts(&self) -> usize {
+        let paths = self.lock_unwritten_bytes().list_paths().into_iter();
+        paths.filter(|it| !it.ends_with(NAME_FILE_NAME) && !it.ends_with(END_MARKER_NAME)).count()
+    }
+
     /// Notes that the artifact at `path` lacks bytes that another host may have.
     pub fn report_gap(&self, path: PathBuf) {
         self.writer.paths_with_gaps.lock().insert(path);

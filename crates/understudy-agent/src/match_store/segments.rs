@@ -18,7 +18,7 @@ use tempfile::NamedTempFile;
 use super::RUN_NAME;
 use super::checksums::{
     OpenSegment, parse_checksum_name, recover_segment, remove_empty_segment,
-    remove_segment_checksums,
+    remove_segment_checksums, verify_own_segment,
 };
 
 /// The bound on the segments of one file. A write after a further gap fails. One that continues a segment
@@ -180,6 +180,10 @@ pub(super) fn join_segments(path: &Path, deadline: Instant) -> io::Result<()> {
         let bytes = segments.read_bytes(path, offset..offset + JOIN_PART_BYTES)?;
         file.write_all(&bytes)?;
         offset += bytes.len() as u64;
+    }
+    // The joined file has no checksums, so a later run could not detect damage in it.
+    for range in &segments.0 {
+        verify_own_segment(&get_segment_path(path, range.start)?)?;
     }
     file.as_file().sync_all()?;
     // A later run would cut the joined file to the length in the checksums of the first segment.

@@ -243,6 +243,30 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_join_keeps_the_checksums_of_a_damaged_segment() {
+        for (name, expected) in [("console", ""), ("3.console", "one")] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("console");
+            write_segment(&path, 3, b"two").and(write_segment(&path, 0, b"one")).unwrap();
+            fs::write(path.with_file_name(name), "bad").unwrap();
+            let _ = join_segments(&path, Instant::now() + Duration::from_secs(600));
+            simulate_restart(directory.path());
+            assert_eq!(read_prefix(&path), expected.as_bytes());
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "QR8")]
+    async fn an_exit_keeps_the_checksums_of_a_damaged_incomplete_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(MatchId(1).to_string()).join("console");
+        write_segment(&path, 0, b"one").unwrap();
+        fs::write(&path, "bad").unwrap();
+        run_agent(directory.path(), &[]).await;
+        assert_eq!(read_prefix(&path), b"", "QR8: the damaged segment counts as valid");
+    }
+
     #[tokio::test]
     #[should_panic(expected = "ZO4")]
     async fn release_0_1_0_takes_no_prefix_before_a_gap_for_all_output() {

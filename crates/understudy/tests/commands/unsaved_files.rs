@@ -199,3 +199,39 @@ fn an_agent_with_a_failed_disk_exits_once_the_draining_other_member_has_saved_th
         assert_final_files(&cluster);
     }
 }
+
+/// Stops a match whose latest output `agent` of host-1 has only in memory, and returns its directory.
+fn stop_with_unwritten_output(cluster: &TestCluster, agent: &ChildAgent<'_>) -> PathBuf {
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let directory = get_match_directory(cluster, "host-1");
+    wait_until(|| directory.join("console").exists(), TIMEOUT);
+    // A dangling link fails the writes of output, but no export and no sync.
+    std::os::unix::fs::symlink("absent/console", directory.join("link")).unwrap();
+    fs::rename(directory.join("link"), directory.join("console")).unwrap();
+    agent.wait_for_log("this copy of the file has a gap");
+    cluster.run_command("match stop one");
+    directory
+}
+
+#[test]
+fn an_exit_reports_the_unwritten_output_that_it_discards() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s --drain-timeout 3s");
+    let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
+    stop_with_unwritten_output(&cluster, &agent);
+    kill_hosts(&cluster, &["host-2"]);
+    agent.send_signal(Signal::TERM);
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    let log = agent.read_log();
+    assert!(log.contains("the exit discards output") && !log.contains("results remain"));
+}
+
+#[test]
+fn unwritten_output_is_released_with_the_directory_of_its_match() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s --retention 5s");
+    let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
+    let directory = stop_with_unwritten_output(&cluster, &agent);
+    wait_until(|| !directory.exists(), TIMEOUT);
+    agent.send_signal(Signal::TERM);
+    agent.wait_for_exit();
+    assert!(!directory.exists(), "the exit has written the output of a removed match");
+}
