@@ -327,3 +327,23 @@ fn starved_backup_does_not_support_a_damaged_successor_in_a_long_step() {
     let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
     assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
 }
+
+/// The primary observes the same as if it had skipped a step that is long on two intact followers.
+#[test]
+#[should_panic(expected = "the damaged state has won")]
+fn two_damaged_followers_that_prolong_one_step_do_not_replace_the_primary() {
+    let prolong_tick = |milliseconds: u64| Fault::ProlongTick {
+        step_count: 1,
+        step_duration: milliseconds * MILLISECOND,
+        is_preempted: false,
+    };
+    let faults = [
+        plan_fault(DAMAGE_TIME, Backup, prolong_tick(20_000), 0),
+        plan_fault(DAMAGE_TIME + 300, Spare, Fault::Drift, 0),
+        plan_fault(DAMAGE_TIME, Spare, prolong_tick(900), 0),
+        // The run then continues until the vote has ended.
+        plan_fault(DAMAGE_TIME + 18_000, Primary, Fault::StallTransfers, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+    assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "the damaged state has won");
+}
