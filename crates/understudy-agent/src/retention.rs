@@ -44,7 +44,14 @@ pub(crate) async fn run_pool_expiry(host: Arc<Host>) {
 }
 
 pub(crate) async fn run_retention(host: Arc<Host>, api: Arc<ApiState>, retention: Duration) {
-    let mut sweeper = Sweeper { host, api, retention, names: HashMap::new(), unresolved_ids: None };
+    let mut sweeper = Sweeper {
+        host,
+        api,
+        retention,
+        names: HashMap::new(),
+        unresolved_ids: None,
+        idle_since: HashMap::new(),
+    };
     loop {
         let due_at = Instant::now() + (retention / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
         loop {
@@ -67,6 +74,8 @@ struct Sweeper {
     names: HashMap<MatchId, String>,
     /// The matches that were stored at the first sweep, until a listing has given their names.
     unresolved_ids: Option<HashSet<MatchId>>,
+    /// When a sweep first found each match that has unwritten bytes, but no directory and no replica.
+    idle_since: HashMap<MatchId, Instant>,
 }
 
 /// A directory without a replica.
@@ -76,6 +85,8 @@ struct IdleDirectory {
     /// nearly full. If not, only a redundant copy is removed.
     is_expired: bool,
     stored_name: Option<String>,
+    /// False if the disk has refused the directory, so that the copy is only in memory.
+    is_on_disk: bool,
 }
 
 impl Sweeper {
@@ -83,7 +94,8 @@ impl Sweeper {
         let host = self.host.clone();
         let stored_ids: HashSet<_> = host.store.list_matches().await?.into_iter().collect();
         self.unresolved_ids.get_or_insert_with(|| stored_ids.clone());
-        self.names.retain(|match_id, _| stored_ids.contains(match_id));
+        let mut unwritten_matches = host.store.list_unwritten_matches();
+        self.names.retain(|id, _| stored_ids.contains(id) || unwritten_matches.contains_key(id));
         let mut hosted = host.spares.list_contents();
         let describe_slot = |SlotView { replica, .. }: &SlotView<'_>| {
             let descriptor = replica.get_descriptor();
@@ -113,6 +125,19 @@ impl Sweeper {
                 Err(error) => errors.push(error.context(format!("match {match_id}"))),
             }
         }
+        unwritten_matches.retain(|id, _| !stored_ids.contains(id) && !hosted_ids.contains(id));
+        self.idle_since.retain(|match_id, _| unwritten_matches.contains_key(match_id));
+        for (match_id, stored_name) in unwritten_matches {
+            let idle_since = self.idle_since.entry(match_id).or_insert_with(Instant::now);
+            if idle_since.elapsed() >= self.retention {
+                directories.push(IdleDirectory {
+                    match_id,
+                    is_expired: true,
+                    stored_name,
+                    is_on_disk: false,
+                });
+            }
+        }
         if directories.iter().any(|directory| self.is_unresolved(directory)) {
             errors.extend(self.resolve_names().await.err().map(Into::into));
         }
@@ -139,7 +164,7 @@ impl Sweeper {
         let is_expired = age >= self.retention
             || (self.lacks_disk_space() && self.api.expiry.is_removed(match_id));
         let is_idle = is_expired || (!is_over && self.lacks_disk_space());
-        Ok(is_idle.then_some(IdleDirectory { match_id, is_expired, stored_name }))
+        Ok(is_idle.then_some(IdleDirectory { match_id, is_expired, stored_name, is_on_disk: true }))
     }
 
     fn lacks_disk_space(&self) -> bool {
@@ -192,7 +217,11 @@ impl Sweeper {
         }
         let path = self.host.store.get_directory(match_id);
         self.host.store.discard_unwritten_bytes(match_id);
-        start_file_operation(Arc::default(), move |_| remove_directory(&path)).await?;
+        if directory.is_on_disk {
+            start_file_operation(Arc::default(), move |_| remove_directory(&path)).await?;
+        } else {
+            tracing::info!(%match_id, "released the unwritten bytes of a match without a directory");
+        }
         self.api.expiry.forget_end(match_id);
         // A transfer that has arrived since the start of the sweep has omitted the removed bytes.
         for kind in ArtifactKind::ALL {

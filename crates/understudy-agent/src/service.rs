@@ -31,6 +31,9 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const HAND_OVER_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The time that an exit spends on verifying incomplete copies before it removes their checksums.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The time that an exit spends on joining the segments of stored results.
 const SEGMENT_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -125,13 +128,13 @@ async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Durati
             break result;
         }
     };
-    let mut sync_result = node.get_store().sync_all_results().await;
+    let mut sync_result = node.get_store().sync_all_results(VERIFICATION_TIMEOUT).await;
     let has_unsaved_files = !node.get_store().list_unsaved_ends().is_empty();
     if hand_over.is_err() || has_unsaved_files {
         api.wait_for_unsaved_files().await;
     }
     if has_unsaved_files && !node.get_store().is_stalled() {
-        sync_result = node.get_store().sync_all_results().await;
+        sync_result = node.get_store().sync_all_results(VERIFICATION_TIMEOUT).await;
     }
     sync_result.context("cannot sync the results of matches")?;
     node.get_store().join_all_segments(SEGMENT_JOIN_TIMEOUT).await;

@@ -673,7 +673,7 @@ mod tests {
         let path = store.get_directory(MatchId(1)).join(COPY_NAME);
         store.prepare_copy(MatchId(1), &b"archive"[..])().unwrap();
         assert!(!path.exists());
-        store.sync_all_results().await.unwrap();
+        store.sync_all_results(Duration::from_secs(600)).await.unwrap();
         assert_eq!(fs::read(path).unwrap(), b"archive");
     }
 }

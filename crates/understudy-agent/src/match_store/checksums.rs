@@ -5,7 +5,8 @@
 //! append. Only that run appends to the segment. A later one cuts it after the last append that matches
 //! its entry, syncs it and removes the checksums. A segment without checksums is valid and never changes.
 //!
-//! Earlier releases append without checksums, so a clean exit removes those of each incomplete copy.
+//! Earlier releases append without checksums, so a clean exit removes those of each incomplete copy,
+//! unless it finds that the segment fails them.
 //! After a crash they remain. Text beyond them is then kept if the host has not rebooted since.
 
 use std::collections::BTreeMap;
@@ -13,10 +14,12 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use parking_lot::Mutex;
+use understudy_supervisor::Progress;
 
-use super::{BOOT_ID, RUN_NAME};
+use super::{BOOT_ID, RECORDING_FILE_NAME, RUN_NAME};
 
 const EXTENSION: &str = "sums";
 
@@ -91,12 +94,59 @@ pub(super) fn remove_segment_checksums(path: &Path) -> io::Result<()> {
     }
 }
 
+/// A reader that fails with `TimedOut` from `deadline` on.
+struct DeadlineReader {
+    file: File,
+    deadline: Instant,
+}
+
+impl Read for DeadlineReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if Instant::now() >= self.deadline {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        self.file.read(buffer)
+    }
+}
+
+/// Returns whether the segment of this run at `path` fails its checksums or a read before `deadline`.
+fn is_segment_damaged(path: &Path, deadline: Instant) -> bool {
+    let has_mismatch = || {
+        let (file, checksums) =
+            (File::open(path)?, File::open(get_checksum_path(path, &RUN_NAME))?);
+        // The length is read first, so that a later append of a repair does not count as damage.
+        let stored_length = file.metadata()?.len();
+        let data = DeadlineReader { file, deadline };
+        io::Result::Ok(find_valid_length(data, checksums, false)? < stored_length)
+    };
+    Instant::now() < deadline
+        && has_mismatch().unwrap_or_else(|error| {
+            !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::TimedOut)
+        })
+}
+
 /// Removes the checksums that this run has written in `directory`, whose segments must be synced.
-pub(super) fn remove_own_checksums(directory: &Path) -> io::Result<()> {
+/// It keeps those of each segment that it finds damaged before `deadline`, and verifies nothing after it.
+/// It skips the segments of the recording unless `includes_recording` is set.
+pub(super) fn remove_own_checksums(
+    directory: &Path,
+    includes_recording: bool,
+    deadline: Instant,
+    progress: &Progress,
+) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name();
-        if name.to_str().and_then(parse_checksum_name).is_some_and(|(_, run)| run == *RUN_NAME) {
-            fs::remove_file(directory.join(name))?;
+        if let Some((segment_name, run_name)) = name.to_str().and_then(parse_checksum_name)
+            && run_name == *RUN_NAME
+            && (includes_recording || !segment_name.ends_with(RECORDING_FILE_NAME))
+        {
+            let path = directory.join(segment_name);
+            if is_segment_damaged(&path, deadline) {
+                tracing::warn!(path = %path.display(), "the segment fails its verification and keeps its checksums");
+            } else {
+                fs::remove_file(directory.join(name))?;
+            }
+            progress.record_advance();
         }
     }
     Ok(())
@@ -104,7 +154,7 @@ pub(super) fn remove_own_checksums(directory: &Path) -> io::Result<()> {
 
 /// Returns the length of the prefix of `data` that `checksums` confirm. If `is_same_boot` and all of
 /// them match, that includes the rest unless it has a zero byte, which a detached disk can leave.
-fn find_valid_length(data: &File, checksums: File, is_same_boot: bool) -> io::Result<u64> {
+fn find_valid_length(data: impl Read, checksums: File, is_same_boot: bool) -> io::Result<u64> {
     let (mut data, mut checksums) = (BufReader::new(data), BufReader::new(checksums));
     let (mut length, mut entry) = (0, Entry::default());
     loop {

@@ -59,6 +59,8 @@ const END_MARKER_NAME: &str = "ended";
 /// The file that holds the name of a match from the time when a replica is on this host.
 const NAME_FILE_NAME: &str = "name";
 
+const RECORDING_FILE_NAME: &str = "recording";
+
 /// The interval at which the disk is probed while a request waits for an export.
 const EXPORT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -209,7 +211,7 @@ impl MatchStore {
     pub fn get_artifact_path(&self, match_id: MatchId, kind: ArtifactKind) -> PathBuf {
         self.get_directory(match_id).join(match kind {
             ArtifactKind::Console => "console",
-            ArtifactKind::Recording => "recording",
+            ArtifactKind::Recording => RECORDING_FILE_NAME,
         })
     }
 
@@ -265,6 +267,17 @@ impl MatchStore {
         for path in buffer.list_paths().iter().filter(|path| path.starts_with(&directory)) {
             buffer.remove_range(path, 0..u64::MAX);
         }
+    }
+
+    /// Returns the matches that have bytes of failed writes in memory, each with its name if that is among them.
+    pub fn list_unwritten_matches(&self) -> HashMap<MatchId, Option<String>> {
+        let buffer = self.lock_unwritten_bytes();
+        let describe_match = |path: PathBuf| {
+            let id = u64::from_str_radix(path.parent()?.file_name()?.to_str()?, 16).ok()?;
+            let name = buffer.read_bytes(&path.with_file_name(NAME_FILE_NAME), 0..u64::MAX);
+            Some((MatchId(id), String::from_utf8(name).ok().filter(|name| !name.is_empty())))
+        };
+        buffer.list_paths().into_iter().filter_map(describe_match).collect()
     }
 
     /// Returns the number of output files and recordings that have bytes of failed writes in memory.

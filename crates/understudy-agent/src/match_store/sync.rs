@@ -1,5 +1,6 @@
 //! Makes the results of a match survive a power loss, and tracks which of them are complete.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -79,7 +80,8 @@ impl MatchStore {
     }
 
     /// Before the agent exits, repeats the failed writes, syncs all matches, and removes their checksums.
-    pub async fn sync_all_results(&self) -> anyhow::Result<()> {
+    /// A segment that is found damaged within `verification_timeout` keeps them.
+    pub async fn sync_all_results(&self, verification_timeout: Duration) -> anyhow::Result<()> {
         self.wait_for_writes(FILE_TIMEOUT).await?;
         let paths = self.lock_unwritten_bytes().list_paths();
         for path in paths {
@@ -91,16 +93,31 @@ impl MatchStore {
         }
         let mut match_ids = self.exports.borrow().clone();
         match_ids.extend(self.list_incomplete_matches().await?);
-        let syncs = stream::iter(match_ids).map(|match_id| async move {
-            self.sync_results(match_id).await?;
-            let directory = self.get_directory(match_id);
-            let removal = run_file_operation(FILE_TIMEOUT, move |_| remove_own_checksums(&directory));
-            if let Err(error) = removal.await {
-                tracing::warn!(%match_id, "cannot remove the checksums of synced results: {error:#}");
-            }
-            anyhow::Ok(())
-        });
-        syncs.buffer_unordered(SYNC_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
+        let syncs = stream::iter(match_ids)
+            .map(|match_id| async move { self.sync_results(match_id).await.map(|()| match_id) });
+        let results: Vec<_> = syncs.buffer_unordered(SYNC_CONCURRENCY).collect().await;
+        let synced_ids = results.iter().flatten().copied().collect();
+        self.remove_checksums(synced_ids, Instant::now() + verification_timeout).await;
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Removes the checksums of `synced_ids`, except those of segments found damaged before `deadline`.
+    async fn remove_checksums(&self, synced_ids: HashSet<MatchId>, deadline: Instant) {
+        // Output comes first, since it is far smaller than recordings.
+        for includes_recording in [false, true] {
+            let remove_match_checksums = |match_id| async move {
+                let directory = self.get_directory(match_id);
+                let removal = run_file_operation(FILE_TIMEOUT, move |progress| {
+                    remove_own_checksums(&directory, includes_recording, deadline, progress)
+                });
+                if let Err(error) = removal.await {
+                    tracing::warn!(%match_id, "cannot remove the checksums of synced results: {error:#}");
+                }
+            };
+            stream::iter(synced_ids.clone())
+                .for_each_concurrent(SYNC_CONCURRENCY, remove_match_checksums)
+                .await;
+        }
     }
 
     /// Makes the copies readable for release 0.1.0, which may follow this run, as far as `timeout` allows.
@@ -181,7 +198,7 @@ mod tests {
         for &(offset, text) in writes {
             store.write_checked(path.clone(), offset, text.into()).await.unwrap();
         }
-        store.sync_all_results().await.unwrap();
+        store.sync_all_results(Duration::from_secs(600)).await.unwrap();
         store.join_all_segments(Duration::from_secs(600)).await;
         simulate_restart(path.parent().unwrap());
         path
@@ -198,7 +215,10 @@ mod tests {
         if is_disk_repaired {
             fs::remove_file(path.parent().unwrap()).unwrap();
         }
-        assert_eq!(store.sync_all_results().await.is_ok(), is_disk_repaired);
+        assert_eq!(
+            store.sync_all_results(Duration::from_secs(600)).await.is_ok(),
+            is_disk_repaired
+        );
         fs::read(path).unwrap_or_default()
     }
 
@@ -257,7 +277,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "QR8")]
     async fn an_exit_keeps_the_checksums_of_a_damaged_incomplete_copy() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(MatchId(1).to_string()).join("console");
@@ -265,6 +284,38 @@ mod tests {
         fs::write(&path, "bad").unwrap();
         run_agent(directory.path(), &[]).await;
         assert_eq!(read_prefix(&path), b"", "QR8: the damaged segment counts as valid");
+    }
+
+    /// Damages the second segment of the output and of the recording, and checks both after an exit.
+    async fn assert_exit_detects_damage(verification_timeout: Duration) {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let match_directory = store.get_directory(MatchId(1));
+        for name in ["console", "recording"] {
+            let path = match_directory.join(name);
+            write_segment(&path, 6, b"six").and(write_segment(&path, 0, b"one")).unwrap();
+            fs::write(path.with_file_name(format!("6.{name}")), "bad").unwrap();
+        }
+        store.sync_all_results(verification_timeout).await.unwrap();
+        simulate_restart(&match_directory);
+        for name in ["console", "recording"] {
+            let path = match_directory.join(name);
+            fs::write(&path, "onetw\0").unwrap();
+            let bytes = read_prefix(&path);
+            assert!(bytes.starts_with(b"onetw\0"), "an append of release 0.2.0 is discarded");
+            assert_eq!(bytes.len(), 6, "QR8: the damaged segment counts as valid");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_exit_removes_only_the_checksums_of_valid_segments() {
+        assert_exit_detects_damage(Duration::from_secs(600)).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "QR8")]
+    async fn damage_is_detected_after_the_verification_of_an_exit_has_timed_out() {
+        assert_exit_detects_damage(Duration::ZERO).await;
     }
 
     #[tokio::test]

@@ -1,11 +1,14 @@
 // A preloaded library for writes to the results of a match. They block while $HANG_MARKER_PATH exists,
-// and fail with ENOSPC while $FULL_MARKER_PATH exists.
+// and fail with ENOSPC while $FULL_MARKER_PATH exists. Its directory cannot be created while
+// $MKDIR_MARKER_PATH exists.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -32,4 +35,13 @@ ssize_t write(int descriptor, const void *bytes, size_t length) {
 
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
     return wait_for_disk(descriptor) ? syscall(SYS_pwrite64, descriptor, bytes, length, offset) : -1;
+}
+
+int mkdir(const char *path, mode_t mode) {
+    const char *marker_path = getenv("MKDIR_MARKER_PATH");
+    if (marker_path && strstr(path, "/state/matches/") && access(marker_path, F_OK) == 0) {
+        errno = ENOSPC;
+        return -1;
+    }
+    return mkdirat(AT_FDCWD, path, mode);
 }

@@ -32,7 +32,13 @@ fn read_log(cluster: &TestCluster) -> String {
 
 /// Returns two hosts whose disks have a fault while the returned file exists. `variable` selects the fault.
 fn start_with_faulty_disks(variable: &str) -> (TestCluster, PathBuf) {
-    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
+    restart_with_faulty_disks(
+        TestCluster::start_cluster("--hosts 2 --failure-timeout 5s"),
+        variable,
+    )
+}
+
+fn restart_with_faulty_disks(cluster: TestCluster, variable: &str) -> (TestCluster, PathBuf) {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/faulty_writes.c");
     let [library, marker_path] = ["faulty_writes.so", "fault"].map(|name| cluster.get_path(name));
     compile_source(&source, &["-shared", "-fPIC"], &library).unwrap();
@@ -234,4 +240,16 @@ fn unwritten_output_is_released_with_the_directory_of_its_match() {
     agent.send_signal(Signal::TERM);
     agent.wait_for_exit();
     assert!(!directory.exists(), "the exit has written the output of a removed match");
+}
+
+#[test]
+fn unwritten_output_of_a_match_without_a_directory_is_released() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s --retention 5s");
+    let (cluster, marker_path) = restart_with_faulty_disks(cluster, "MKDIR_MARKER_PATH");
+    fs::write(marker_path, "").unwrap();
+    cluster.start_match("one", MEMBER_OPTIONS);
+    wait_until(|| read_log(&cluster).contains("this copy of the file has a gap"), TIMEOUT);
+    assert!(!get_match_directory(&cluster, "host-1").exists());
+    cluster.run_command("match stop one --timeout 60s");
+    wait_until(|| read_log(&cluster).contains("released the unwritten bytes"), TIMEOUT);
 }
