@@ -5,3 +5,4 @@
 **Cause.** Since QH2 the export stays pending for 40 s, so the download waits for the 5 s timeout of that host before it asks the other.
 
 **Open.** No fix was attempted. The proposal is to ask the other holder first while an export is stalled. The stalled host must stay a source, since its process can have the only copy ([ZH2](ZH2-exit-and-hung-disks.md)).
+`cases/history/download_waits_for_stopped_export.py` shows the wait.
