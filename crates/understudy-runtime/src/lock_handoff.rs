@@ -2,7 +2,7 @@
 //!
 //! In a handoff, a woken thread that appears to starve runs before its waker, which stays ahead of all other
 //! threads. The waker may hold a spinlock, so the woken thread is single-stepped at first, and yields if it
-//! waits in a loop.
+//! waits in a loop. Those probes have a rate limit, above which the woken thread runs without them.
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::ThreadId;
@@ -16,6 +16,9 @@ use crate::spin::detect_wait_loop;
 /// The probes for a wait loop in one handoff, and the instructions of each.
 const PROBE_COUNT: u32 = 4;
 pub const HANDOFF_PROBE_LENGTH: usize = 128;
+/// The rate limit on the probes of a process, each of which costs about 0.5 ms: their mean interval, and the burst.
+const PROBE_INTERVAL_NANOSECONDS: u64 = 10_000_000;
+const PROBE_BURST_COUNT: u64 = 32;
 
 /// A futex need not show that its lock was taken back. So a thread also appears to starve if it only waits again
 /// after this many wake-ups, over this time at least. Each handoff without an effect doubles the count.
@@ -121,6 +124,11 @@ pub struct Handoffs {
     has_missed_spin: bool,
     /// The earliest time of a handoff to any thread that only appears to starve, which bounds their cost.
     next_attempt_time: GuestTime,
+    /// The time at which the rate limit allows `PROBE_BURST_COUNT` probes again.
+    probe_refill_time: GuestTime,
+    has_found_wait_loop: bool,
+    /// Whether a handoff has ended in a preemption after that, which costs more than the probes.
+    has_unlimited_probes: bool,
 }
 
 impl Handoffs {
@@ -128,9 +136,30 @@ impl Handoffs {
         self.recipients.pop();
     }
 
-    /// Records that the current thread has spun or was preempted.
+    /// Records that the current thread has spun.
     pub fn record_spin(&mut self) {
         self.has_missed_spin |= !self.recipients.is_empty();
+    }
+
+    /// Records that the current thread was preempted.
+    pub fn record_preemption(&mut self) {
+        self.record_spin();
+        self.has_unlimited_probes |= self.has_found_wait_loop && !self.recipients.is_empty();
+    }
+
+    /// Takes a probe of the current handoff if the rate limit allows one at `now`, and returns how many remain.
+    fn take_probe(&mut self, now: GuestTime) -> Option<u32> {
+        let (_, probe_count @ 1..) = self.recipients.last_mut()? else { return None };
+        let refill_time =
+            self.probe_refill_time.0.max(now.0).saturating_add(PROBE_INTERVAL_NANOSECONDS);
+        if refill_time - now.0 <= PROBE_BURST_COUNT * PROBE_INTERVAL_NANOSECONDS {
+            self.probe_refill_time = GuestTime(refill_time);
+        } else if !self.has_unlimited_probes {
+            *probe_count = 0;
+            return None;
+        }
+        *probe_count -= 1;
+        Some(*probe_count)
     }
 }
 
@@ -182,12 +211,14 @@ impl Executor<'_> {
     /// Single-steps the current thread if it has received a handoff, and returns whether it must yield. It may be a
     /// poller, which the caller must not switch out under its lock.
     pub fn probe_handoff(&mut self) -> Result<bool, Exit> {
-        while let Some((_, probe_count @ 1..)) = self.task.threads.handoffs.recipients.last_mut() {
-            *probe_count -= 1;
-            let is_at_limit = *probe_count == 0 && self.task.threads.handoffs.has_missed_spin;
+        let now = self.task.clock.get_time();
+        while let Some(probe_count) = self.task.threads.handoffs.take_probe(now) {
+            let is_at_limit = probe_count == 0 && self.task.threads.handoffs.has_missed_spin;
             self.enter_moved_instruction();
             let context = &mut self.task.threads.get_current_mut().context;
-            if detect_wait_loop(context, self.memory, HANDOFF_PROBE_LENGTH)? || is_at_limit {
+            let is_waiting = detect_wait_loop(context, self.memory, HANDOFF_PROBE_LENGTH)?;
+            self.task.threads.handoffs.has_found_wait_loop |= is_waiting;
+            if is_waiting || is_at_limit {
                 return Ok(true);
             }
         }

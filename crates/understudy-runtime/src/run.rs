@@ -136,7 +136,7 @@ impl Executor<'_> {
             Stop::Preempted => {
                 thread.preemption_count += 1;
                 self.was_preempted = true;
-                self.task.threads.handoffs.record_spin();
+                self.task.threads.handoffs.record_preemption();
                 self.task.threads.record_progress();
                 let clock = &self.task.clock;
                 let deadline =

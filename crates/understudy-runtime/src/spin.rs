@@ -143,7 +143,7 @@ pub fn find_register_cycle(
 }
 
 /// Runs `context` for `step_count` instructions, and returns whether it appears to wait, even if it counts its
-/// attempts: it stays in a loop that has a `pause`, or whose conditions are constant.
+/// attempts: it stays in a loop that has a `pause`, or whose conditions and vector registers are constant.
 pub fn detect_wait_loop(
     context: &mut Context,
     memory: &mut AddressSpace,
@@ -151,7 +151,16 @@ pub fn detect_wait_loop(
 ) -> Result<bool, Exit> {
     let mut latest_flags = BTreeMap::new();
     let (mut has_pause, mut has_constant_conditions) = (false, true);
-    for _ in 0..step_count {
+    // A floating-point comparison sets the same flags in each iteration of a counted loop.
+    let read_vectors = |context: &mut Context| {
+        context.extended_state.clear_last_instruction();
+        context.extended_state.to_bytes()
+    };
+    let mut midpoint_vectors = None;
+    for step_index in 0..step_count {
+        if step_index == step_count / 2 {
+            midpoint_vectors = Some(read_vectors(context));
+        }
         let Registers { rip, rflags, .. } = context.registers;
         if let Some(previous_flags) = latest_flags.insert(rip, rflags) {
             match memory.read_value::<[u8; 2]>(rip) {
@@ -169,6 +178,7 @@ pub fn detect_wait_loop(
         // A step runs one iteration of a `rep` instruction.
         has_constant_conditions &= context.registers.rip != rip;
     }
+    has_constant_conditions &= midpoint_vectors == Some(read_vectors(context));
     let is_in_loop =
         2 * latest_flags.len() <= step_count && latest_flags.contains_key(&context.registers.rip);
     Ok(is_in_loop && (has_pause || has_constant_conditions))

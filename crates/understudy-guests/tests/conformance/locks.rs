@@ -101,3 +101,34 @@ fn a_reader_that_leaves_its_cycle_in_a_trial_stops_outside_its_lock() {
 fn a_poller_that_finds_a_job_in_a_trial_causes_no_preemption() {
     check_lock(&Guest::build_command("job_under_spinlock.c"));
 }
+
+#[test]
+fn frequent_handoffs_are_not_all_single_stepped() {
+    check_lock(&Guest::build_command("frequent_handoffs.c"));
+}
+
+/// Returns the preemptions in the first 2 s of `counting_spinlock.c` with `mode`.
+fn count_preemptions(mode: &str) -> u64 {
+    let guest = Guest::build_command(&format!("counting_spinlock.c {mode}"));
+    let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
+    // The program need not exit in this time.
+    let _ = runner.run_to_exit(Duration::from_secs(2));
+    runner.get_transcript().preemption_count
+}
+
+#[test]
+fn a_handoff_does_not_end_in_a_floating_point_loop() {
+    assert_eq!(count_preemptions("integrate"), 0);
+}
+
+#[test]
+#[should_panic(expected = "QT3")]
+fn a_worker_that_spins_after_the_probes_of_a_handoff_is_not_preempted() {
+    assert_eq!(count_preemptions("late"), 0, "QT3");
+}
+
+#[test]
+#[should_panic(expected = "QT4")]
+fn a_trial_does_not_switch_a_thread_out_under_its_spinlock() {
+    assert_eq!(count_preemptions("nested"), 0, "QT4");
+}
