@@ -153,8 +153,9 @@ impl Replica {
                 && !is_isolated(spare)
                 && !request.avoid_racks.contains(&spare.host.rack)
         });
-        self.spares.spares[index].is_temporary =
-            has_successor || context.environment.choose_host(&request).is_some();
+        self.spares.spares[index].is_temporary = has_successor
+            || (context.environment.choose_host(&request))
+                .is_some_and(|host| !context.environment.is_isolated(host.agent, shard));
     }
 
     /// Follows the requests of both members. If both ask to leave, the backup leaves first, unless

@@ -2,8 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
-use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Target};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, PlannedFault, Remote, Scenario, SpareMode, Target,
+};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{START, plan_fault};
@@ -155,5 +158,23 @@ fn primary_can_leave_while_the_only_other_rack_is_isolated() {
             outcome.records.iter().any(|it| !it.member_hosts.contains(&first_host)),
             "the primary stays until its backup reaches the arbiter"
         );
+    }
+}
+
+#[test]
+fn isolated_spare_is_not_copied_to_another_isolated_host() {
+    for seed in 0..10 {
+        let run_plan = |faults| {
+            let mut scenario = Scenario::new(seed, 5, faults);
+            scenario.cluster.rack_count = 5;
+            scenario.matches[0].spare_mode = SpareMode::Replay;
+            run_scenario(scenario).unwrap()
+        };
+        let baseline = run_plan(Vec::new());
+        let member_hosts = baseline.records[0].member_hosts;
+        let other_hosts = (0..5).filter(|host| !member_hosts.contains(host));
+        let outcome = run_plan(other_hosts.map(Target::Host).map(plan_arbiter_partition).collect());
+        assert_eq!(outcome.records[0].member_hosts, member_hosts, "seed {seed}");
+        assert_eq!(outcome.page_bytes.total, baseline.page_bytes.total, "seed {seed}");
     }
 }
