@@ -183,7 +183,7 @@ impl Placement {
     ) -> Option<HostIdentity> {
         let mut random = self.random.fork();
         let mut cell_chooser = std::mem::take(&mut self.cell_chooser);
-        let mut hosts = self.list_admitting_hosts(request.memory_bytes);
+        let mut hosts = self.list_admitting_hosts(request);
         retain_preferred_release(&mut hosts, self.get_local_host(), &request.exclude_agents);
         let mut candidates = self.select_primary_hosts(now, request, &hosts);
         let cells = sum_cell_loads(&hosts, &candidates);
@@ -225,10 +225,12 @@ impl Placement {
     }
 
     /// Returns the hosts that may take a new match, of the classes that admit one.
-    fn list_admitting_hosts(&self, memory_bytes: u64) -> Vec<(&Host, PeerHealth)> {
+    fn list_admitting_hosts(&self, request: &PlacementRequest) -> Vec<(&Host, PeerHealth)> {
+        let memory_bytes = request.memory_bytes;
         let mut admitting_hosts = Vec::new();
         let mut classes: Vec<_> = self.list_running_classes().collect();
-        if classes.iter().any(|class| has_two_open_racks(class)) {
+        // `avoid_racks` has the rack of a named backup host, which determines the class.
+        if request.avoid_racks.is_empty() && classes.iter().any(|class| has_two_open_racks(class)) {
             classes.retain(|class| has_two_open_racks(class));
         }
         for mut class in classes {

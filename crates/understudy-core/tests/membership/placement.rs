@@ -256,3 +256,17 @@ fn a_class_in_one_rack_gets_no_match_while_another_class_spans_racks() {
         assert!(!fleet.placements[1].is_class_confined_to_rack());
     }
 }
+
+#[test]
+fn a_named_backup_host_in_a_class_of_one_rack_gets_a_primary() {
+    let (mut records, other_hosts) = (create_records(6, 3), [1, 2, 4, 5]);
+    for host in other_hosts {
+        records[host].compatibility_class = "other".into();
+    }
+    let mut fleet = Fleet::new(records, 1);
+    fleet.exchange_heartbeats(Duration::from_secs(5));
+    for entry_host in 0..6 {
+        let primary = fleet.choose_other_host(entry_host, Purpose::Primary, &[3], &other_hosts);
+        assert_eq!(primary, Some(0), "entry host {entry_host}");
+    }
+}
