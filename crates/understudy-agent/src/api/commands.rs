@@ -55,6 +55,14 @@ pub(super) async fn migrate_match(
         }
         let target = state.read_schedulable_host(host).await?;
         require_same_class(&source.record.value, &target)?;
+        let shard = record.descriptor.arbiter_shard;
+        let lost_mask = state.node.get_membership().get_lost_shard_mask(target.identity.agent);
+        if lost_mask.checked_shr(shard.into()).is_some_and(|mask| mask & 1 != 0) {
+            let message = format!(
+                "host {host} cannot reach arbiter shard {shard}, so a member of match {name} could not take over there"
+            );
+            return Err(RequestError::new(ErrorCode::Conflict, message));
+        }
         let (request_bytes, capacity_bytes) =
             (record.descriptor.memory_request_bytes, target.memory_capacity_bytes);
         if request_bytes > capacity_bytes {

@@ -187,7 +187,7 @@ impl Placement {
 
     /// Returns the partners among which the load is balanced. A host that keeps failing is none of
     /// them, since its next failure would freeze every match that had moved to it. Nor is a host that
-    /// players or links cannot reach, one that cannot reach the arbiter, or one that frees memory for a repair.
+    /// players or links cannot reach, one that cannot reach a shard of the arbiter, or one that frees memory for a repair.
     fn list_open_partners(&self, now: HostTime) -> Vec<&Host> {
         let total_count: usize = self.list_partner_hosts().map(|it| it.count_failures(now)).sum();
         let keeps_failing = |host: &Host| {
@@ -205,6 +205,7 @@ impl Placement {
             .filter(|host| {
                 host.is_heard()
                     && host.is_connected()
+                    && host.lost_shard_mask == 0
                     && Purpose::Primary.allows_host(host)
                     && !keeps_failing(host)
             })

@@ -128,3 +128,20 @@ fn the_rebalancer_moves_nothing_to_a_host_with_failing_links() {
         assert_eq!(load.primary_count + load.backup_count > 0, failing_agents.is_empty());
     }
 }
+
+#[test]
+fn the_rebalancer_moves_nothing_to_a_host_without_a_shard_that_most_hosts_have_lost() {
+    let mut workload = Workload::new(5, 5, 5, 1);
+    workload.start_matches(100, 100);
+    workload.fleet.fail_hosts(&[4]);
+    workload.fleet.health[4] = PeerHealth::Alive;
+    for partitioned_hosts in [2..5, 0..0] {
+        let accesses = &mut workload.fleet.shard_accesses;
+        accesses.fill(ShardAccess { lost_mask: !0b11, stable_mask: 0b11 });
+        accesses[partitioned_hosts.clone()].fill(ShardAccess { lost_mask: !1, stable_mask: 1 });
+        workload.fleet.exchange_heartbeats(Duration::from_secs(1));
+        workload.run_rebalancer(120);
+        let load = workload.fleet.compute_loads()[4];
+        assert_eq!(load.primary_count + load.backup_count > 0, partitioned_hosts.is_empty());
+    }
+}
