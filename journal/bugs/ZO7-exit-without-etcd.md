@@ -7,8 +7,9 @@
 **Fix.** On a draining host, a member retires once the arbiter has been unavailable for 10 s after another host has proved the replacement. The proof is a dismissal
 by the other member with a later epoch, or any later epoch while the member has no claim of its own.
 
-A member that has read the end of its match dismisses the other with the epoch of that end, which is the same proof. It does so only if it has the final files itself.
+**Test.** `an_agent_without_the_arbiter_exits_once_its_members_are_replaced`.
 
-**Tests.** `an_agent_without_the_arbiter_exits_once_its_members_are_replaced` and `an_agent_without_the_arbiter_exits_once_its_matches_have_ended`.
+**Cost.** Such a member does not return as a voter.
 
-**Cost.** Such a member does not return as a voter. A member without that proof may be the last one of its match, so it still waits for the arbiter or a second signal. The dismissal after an end is one datagram.
+**Open.** A member of a match that has ended waits for the arbiter or a second signal. The expected failure `an_agent_without_the_arbiter_exits_once_its_matches_have_ended` shows that.
+A dismissal with the epoch of the end was tried, and [lost the final output](QM2-retired-backup-discards-final-output.md). The dismissal would have to carry the end and its last step.

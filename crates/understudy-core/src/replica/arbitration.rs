@@ -38,7 +38,7 @@ pub(super) struct ArbiterAccess {
     superseded_at: Option<HostTime>,
     /// The latest epoch that another host has reported.
     reported_epoch: Epoch,
-    /// Whether the other member has announced a later epoch, which omits this replica or ends the match.
+    /// Whether the other member has announced a later epoch, of which this replica is no member.
     pub is_dismissed: bool,
     /// When a request first failed although this member knew that it was replaced.
     replaced_at: Option<HostTime>,
@@ -107,7 +107,7 @@ impl Replica {
         now < *self.arbiter.superseded_at.get_or_insert(now) + RETIREMENT_TIMEOUT
     }
 
-    /// Returns whether other hosts have proved that the record omits this member or has an end. A member stays one
+    /// Returns whether other hosts have proved that the record omits this member. A member stays one
     /// in a later epoch only through its own claim.
     fn is_replaced(&self) -> bool {
         let arbiter = &self.arbiter;

@@ -8,7 +8,6 @@ use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
-use super::channel::Sender;
 use super::environment::{ArtifactKind, Completion, Environment, StartFailure};
 use super::role::RoleState;
 use super::sequencer::MAX_HELD_BYTES;
@@ -236,22 +235,8 @@ impl Replica {
             }
             self.export_files_once(environment);
         }
-        self.announce_end(environment);
+        self.send_to_peer(environment, PeerBody::Dismissed);
         self.completion = Some(Completion::MatchOver);
-    }
-
-    /// Dismisses the other member. The epoch of the end lets that member retire without the arbiter, so it
-    /// gets that epoch only if the final files cannot depend on its process.
-    fn announce_end(&self, environment: &mut impl Environment) {
-        let Some(peer) = self.get_peer() else { return };
-        let has_final_files = |end: &MatchEnd| match end.final_replica {
-            Some(replica) => replica == self.identity.replica,
-            None => self.execution.metadata.status.exit_status.is_some(),
-        };
-        let epoch = (self.arbiter.get_current_record())
-            .filter(|record| record.end.as_ref().is_some_and(has_final_files))
-            .map_or(self.epoch, |record| record.epoch);
-        Sender { epoch, ..self.get_sender() }.send_body(environment, peer, PeerBody::Dismissed);
     }
 
     pub(super) fn poll_record<E>(

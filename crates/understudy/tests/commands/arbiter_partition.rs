@@ -1,7 +1,7 @@
 //! A match whose primary's host has lost the arbiter still obeys commands through other agents.
 
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::process::Signal;
@@ -33,11 +33,12 @@ async fn relay_requests(client: &mut ReadHalf<'_>, server: &mut WriteHalf<'_>) -
     Ok(())
 }
 
-/// Restarts the agent of host-3, which then reaches the arbiter until the returned runtime is dropped.
-fn restart_behind_relay(cluster: &TestCluster) -> (ChildAgent<'_>, Runtime) {
+/// Relays connections to the arbiter until the returned runtime is dropped.
+fn start_relay(cluster: &TestCluster) -> Runtime {
     let runtime = Runtime::new().unwrap();
     let [arbiter_path, relay_path] =
         ["socket", "relay"].map(|name| cluster.get_path(format!("cluster/arbiter/{name}")));
+    let _ = fs::remove_file(&relay_path);
     let listener = runtime.block_on(async { UnixListener::bind(relay_path).unwrap() });
     runtime.spawn(async move {
         let mut connections = JoinSet::new();
@@ -53,6 +54,12 @@ fn restart_behind_relay(cluster: &TestCluster) -> (ChildAgent<'_>, Runtime) {
             });
         }
     });
+    runtime
+}
+
+/// Restarts the agent of host-3, which then reaches the arbiter until the returned runtime is dropped.
+fn restart_behind_relay(cluster: &TestCluster) -> (ChildAgent<'_>, Runtime) {
+    let runtime = start_relay(cluster);
     let path = cluster.get_path("cluster/hosts/host-3/agent.toml");
     let config = fs::read_to_string(&path).unwrap();
     assert!(config.contains("arbiter/socket"), "{config}");
@@ -101,7 +108,9 @@ fn an_agent_without_the_arbiter_exits_once_its_members_are_replaced() {
     }
 }
 
+/// A known failure; see `journal/bugs/ZO7-exit-without-etcd.md`.
 #[test]
+#[should_panic(expected = "the members of the ended matches wait for the arbiter")]
 fn an_agent_without_the_arbiter_exits_once_its_matches_have_ended() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s --drain-timeout 1s");
     let (mut agent, relay) = restart_behind_relay(&cluster);
@@ -114,11 +123,49 @@ fn an_agent_without_the_arbiter_exits_once_its_matches_have_ended() {
         assert_eq!(cluster.read_json(&format!("match stop {name}"))["exit_status"]["exited"], 7);
     }
     agent.send_signal(Signal::TERM);
-    agent.wait_for_log("replica removed");
+    let deadline = Instant::now() + TIMEOUT;
+    while !agent.read_log().contains("replica removed") {
+        assert!(Instant::now() < deadline, "the members of the ended matches wait for the arbiter");
+        std::thread::sleep(Duration::from_millis(100));
+    }
     agent.wait_for_exit();
     for name in ["one", "two"] {
         assert!(cluster.run_command(&format!("match logs {name}")).ends_with("end\n"));
     }
+}
+
+#[test]
+fn a_stopping_agent_without_the_arbiter_keeps_the_final_output_of_its_backup() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s --drain-timeout 10m");
+    let (agent, relay) = restart_behind_relay(&cluster);
+    cluster.start_match("one", "--primary-host host-2 --backup-host host-3");
+    // No host is left to which the backup could move.
+    cluster.run_command("host drain host-1");
+    drop(relay);
+    cluster.run_command("match stop one");
+    assert!(cluster.run_command("match logs one").ends_with("end\n"));
+    cluster.signal_host("host-2", Signal::KILL);
+    agent.send_signal(Signal::TERM);
+    // The partition must outlast the 10 s after which a replaced member retires.
+    std::thread::sleep(Duration::from_secs(20));
+    assert!(!agent.read_log().contains("replica removed"), "the backup has retired");
+    let _relay = start_relay(&cluster);
+    let read_logs = || cluster.create_command("match logs one").output().unwrap().stdout;
+    wait_until(|| read_logs().ends_with(b"end\n"), TIMEOUT);
+}
+
+#[test]
+fn refuses_a_migration_to_a_host_without_the_arbiter() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    let (_agent, relay) = restart_behind_relay(&cluster);
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-3");
+    drop(relay);
+    // The move shows that host-1 has detected the isolation.
+    cluster.wait_until_moved("one", "host-3");
+    let output =
+        cluster.create_command("match migrate one --from host-1 --to host-3").output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("host host-3 cannot reach arbiter shard 0"), "{output:?}");
 }
 
 /// Runs `match start` with `options`, then `inject_fault`, and returns the error of the command.
