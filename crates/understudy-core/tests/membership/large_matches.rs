@@ -7,7 +7,7 @@ use understudy_core::detector::{PeerHealth, PeerReport};
 use understudy_core::placement::{Placement, PlacementRequest, Purpose, choose_evicted_spares};
 use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::HostLoad;
+use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
 use crate::create_records;
@@ -16,7 +16,10 @@ use crate::fleet::{Fleet, MATCH_MEMORY_BYTES};
 /// Returns the placement of host 0. Each host has 100 bytes of memory, and one of `counts`: its
 /// primaries, backups and spares, of 1 byte each.
 fn create_placement(rack_count: usize, counts: &[[u32; 3]]) -> Placement {
-    let mut records = create_records(counts.len(), rack_count);
+    create_placement_from_records(create_records(counts.len(), rack_count), counts)
+}
+
+fn create_placement_from_records(mut records: Vec<HostRecord>, counts: &[[u32; 3]]) -> Placement {
     records.iter_mut().for_each(|record| record.memory_capacity_bytes = 100);
     let records: Vec<_> = records.into_iter().map(Arc::new).collect();
     let get_status = |host: usize| {
@@ -169,6 +172,37 @@ fn no_member_moves_for_a_host_without_the_arbiter() {
     let mut fleet = create_busy_fleet();
     (fleet.shard_accesses[0].lost_mask, fleet.shard_accesses[1].stable_mask) = (1, 1);
     assert_eq!(search_repair_host(&mut fleet, 38, 3), (None, 0));
+}
+
+/// Returns the host that is asked for memory after a repair of 90 bytes has searched for 1 s.
+fn find_asked_host(mut placement: Placement) -> Option<u64> {
+    let request = PlacementRequest {
+        purpose: Purpose::Backup,
+        memory_bytes: 90,
+        avoid_racks: vec![],
+        exclude_agents: vec![],
+    };
+    let mut now = HostTime(0);
+    for _ in 0..10 {
+        now = now + Duration::from_millis(100);
+        assert_eq!(placement.choose_host(now, &request), None);
+    }
+    placement.get_memory_request(now).map(|request| request.agent.0)
+}
+
+#[test]
+fn a_host_with_memory_but_no_slot_does_not_suppress_the_request() {
+    let mut records = create_records(3, 3);
+    records[1].replica_capacity = 2;
+    let placement = create_placement_from_records(records, &[[0; 3], [1, 1, 0], [10, 10, 0]]);
+    assert_eq!(find_asked_host(placement), Some(2));
+}
+
+#[test]
+fn a_repair_requests_memory_in_another_rack_first() {
+    // Host 2 is in the rack of host 0.
+    let placement = create_placement(2, &[[0; 3], [8, 8, 0], [6, 6, 0], [7, 7, 0]]);
+    assert_eq!(find_asked_host(placement), Some(3));
 }
 
 /// A known failure, since the moves of many members can take over 3 s; see `journal/bugs/K17-memory-for-a-repair.md`.
