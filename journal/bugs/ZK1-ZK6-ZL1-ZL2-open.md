@@ -1,6 +1,6 @@
-# ZK1 to ZK6, ZL1, ZL2, ZL4 and ZL5: open gaps in the fixes of locks and of placement
+# ZK1 to ZK6, ZL1, ZL2, ZL4 and ZL5: gaps in the fixes of locks and of placement
 
-**Found by** independent tests of those fixes, run by a model. No fix has been attempted, and none has a test.
+**Found by** independent tests of those fixes, run by a model. This is its report. The other files with these ids have the fixes and their tests.
 
 | Id | Program or fault | Cause | Fix to try |
 |---|---|---|---|

@@ -33,3 +33,5 @@ The median of the cores rose by 16%. The further memory now misses its target of
 | Further memory for each member, MiB | 3.5, 3.4, 3.4 | 3.5, 3.4, 3.4 |
 
 The method is the same, and all ranges overlap.
+
+[The manual](../../docs/performance.md#against-release-020) compares `9338ea7` with `f525bdb`: the median freeze is 5 ms longer, and the median of the cores 26% higher.
