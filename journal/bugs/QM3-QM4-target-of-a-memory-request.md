@@ -4,8 +4,7 @@
 
 **Cause.** A host with the memory suppressed the request even if it had no slot. The choice ignored racks.
 
-**Fix.** Such a host is omitted, and hosts of other racks are asked first.
+**Fix of QM3.** Such a host is omitted, at no cost. The test is `a_host_with_memory_but_no_slot_does_not_suppress_the_request`.
 
-**Tests.** `a_host_with_memory_but_no_slot_does_not_suppress_the_request`, `a_repair_requests_memory_in_another_rack_first`.
-
-**Cost.** A host of another rack may need more moves, which prolongs the freeze.
+**QM4 is open.** Asking other racks first was tried and undone: if their members could not move, the match was still frozen after 20 s, against 1 s (QZ1).
+The fix to try is a later request for the separation of the members. `a_repair_requests_memory_in_another_rack_first` is marked `should_panic`.

@@ -57,14 +57,7 @@ impl Placement {
             .map(|host| (count_missing_bytes(host, memory_bytes), host.get_agent()))
             .collect();
         // If some host has the memory, the search has failed for another reason.
-        if hosts.iter().any(|(missing_bytes, _)| *missing_bytes == 0) {
-            return;
-        }
-        let is_in_local_rack =
-            |agent| self.hosts[&agent].rack_key == self.get_local_host().rack_key;
-        let Some(&best) = hosts.iter().min_by_key(|it| (is_in_local_rack(it.1), **it)) else {
-            return;
-        };
+        let Some(&best) = hosts.iter().min().filter(|best| best.0 > 0) else { return };
         let ((missing_bytes, agent), progressed_at) = match previous {
             Some(previous) if previous.request.memory_bytes < memory_bytes => return,
             Some(previous) => match hosts.iter().find(|it| it.1 == previous.request.agent) {

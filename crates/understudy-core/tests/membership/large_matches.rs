@@ -199,10 +199,11 @@ fn a_host_with_memory_but_no_slot_does_not_suppress_the_request() {
 }
 
 #[test]
+#[should_panic(expected = "QM4")]
 fn a_repair_requests_memory_in_another_rack_first() {
     // Host 2 is in the rack of host 0.
     let placement = create_placement(2, &[[0; 3], [8, 8, 0], [6, 6, 0], [7, 7, 0]]);
-    assert_eq!(find_asked_host(placement), Some(3));
+    assert_eq!(find_asked_host(placement), Some(3), "QM4");
 }
 
 /// A known failure, since the moves of many members can take over 3 s; see `journal/bugs/K17-memory-for-a-repair.md`.

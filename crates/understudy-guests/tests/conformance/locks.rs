@@ -107,9 +107,9 @@ fn frequent_handoffs_are_not_all_single_stepped() {
     check_lock(&Guest::build_command("frequent_handoffs.c"));
 }
 
-/// Returns the preemptions in the first 2 s of `counting_spinlock.c` with `mode`.
-fn count_preemptions(mode: &str) -> u64 {
-    let guest = Guest::build_command(&format!("counting_spinlock.c {mode}"));
+/// Returns the preemptions in the first 2 s of the guest `command`.
+fn count_preemptions(command: &str) -> u64 {
+    let guest = Guest::build_command(command);
     let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
     // The program need not exit in this time.
     let _ = runner.run_to_exit(Duration::from_secs(2));
@@ -118,17 +118,24 @@ fn count_preemptions(mode: &str) -> u64 {
 
 #[test]
 fn a_handoff_does_not_end_in_a_floating_point_loop() {
-    assert_eq!(count_preemptions("integrate"), 0);
+    assert_eq!(count_preemptions("counting_spinlock.c integrate"), 0);
 }
 
 #[test]
 #[should_panic(expected = "QT3")]
 fn a_worker_that_spins_after_the_probes_of_a_handoff_is_not_preempted() {
-    assert_eq!(count_preemptions("late"), 0, "QT3");
+    assert_eq!(count_preemptions("counting_spinlock.c late"), 0, "QT3");
 }
 
 #[test]
 #[should_panic(expected = "QT4")]
 fn a_trial_does_not_switch_a_thread_out_under_its_spinlock() {
-    assert_eq!(count_preemptions("nested"), 0, "QT4");
+    assert_eq!(count_preemptions("counting_spinlock.c nested"), 0, "QT4");
+}
+
+#[test]
+#[should_panic(expected = "QZ2")]
+fn a_worker_that_spins_in_a_handoff_without_probes_is_not_preempted() {
+    assert_eq!(count_preemptions("exhausted_probes.c 0"), 0, "the control is preempted");
+    assert_eq!(count_preemptions("exhausted_probes.c 8"), 0, "QZ2");
 }
