@@ -27,4 +27,7 @@ The collections of the agent were also read; those with a key for each match, se
 The windows explain the rise under failures, by calculation: two sockets and 140 restarts give 0.55 MiB, and 0.64 MiB were measured. That run did not reach their bound.
 Dropping the window of a replaced agent was rejected, since its captured datagrams could then be replayed.
 
+**A later run** at `e1e800d` had five hosts and `bench load --profile small --players 8 --matches 10 --churn 1 --duration 3000`, with a kill of one of four hosts each minute.
+P1 to P5 held for 7.2 million inputs and 2,992 starts, with no drift. From minute 16 on, samples of the fifth agent were between 21 and 24 MiB.
+
 **Tests.** `evicts_idle_streams_and_keeps_the_window_of_an_active_one`, `a_join_cookie_outlasts_the_reasons_of_ended_sessions`.
