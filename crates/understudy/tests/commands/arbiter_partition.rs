@@ -160,8 +160,8 @@ fn refuses_a_migration_to_a_host_without_the_arbiter() {
     let (_agent, relay) = restart_behind_relay(&cluster);
     cluster.start_match("one", "--primary-host host-1 --backup-host host-3");
     drop(relay);
-    // The move shows that host-1 has detected the isolation.
-    cluster.wait_until_moved("one", "host-3");
+    // The move shows that host-1 has detected the isolation. The spare can then be on host-3.
+    wait_until(|| cluster.get_match("one")["backup"] == "host-2", TIMEOUT);
     let output =
         cluster.create_command("match migrate one --from host-1 --to host-3").output().unwrap();
     let error = String::from_utf8_lossy(&output.stderr);
