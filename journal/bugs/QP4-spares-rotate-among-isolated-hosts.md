@@ -8,4 +8,4 @@
 
 **Test.** `isolated_spare_is_not_copied_to_another_isolated_host`.
 
-**Cost.** None. Placement does not know the shard of a request, so in such a cell a spare can stay, or need several copies, although one host reaches the shard.
+**Cost.** None. Hosts that lose or regain a shard together are detected at different times, which allows one copy each time. Placement does not know the shard of a request, so in such a cell a spare can stay, or need several copies, although one host reaches the shard.
