@@ -295,7 +295,7 @@ mod tests {
         for racks in [&[1, 2, 3][..], &[0, 0, 1, 1], &[0, 1, 2], &[0, 0, 0]] {
             assert!(!is_stranded(racks, |_| ()), "{racks:?}");
         }
-        for racks in [&[1][..], &[1, 2], &[1, 1, 2], &[1, 1, 1], &[0, 0]] {
+        for racks in [&[1][..], &[1, 2], &[1, 1, 2], &[1, 1, 1], &[0, 0], &[0, 1], &[0, 0, 1]] {
             assert!(is_stranded(racks, |_| ()), "{racks:?}");
         }
     }
@@ -332,6 +332,7 @@ mod tests {
         assert!(is_stranded(&[1, 2, 3], |host| host.replica_capacity = 2));
         assert!(is_stranded(&[1, 2, 3], |host| host.memory_capacity_bytes = 2));
         assert!(is_stranded(&[1, 2, 3], |host| host.state = HostState::Cordoned));
+        assert!(is_stranded(&[0, 0, 1, 1], |host| host.state = HostState::Cordoned));
     }
 
     #[test]

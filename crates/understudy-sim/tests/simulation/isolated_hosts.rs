@@ -186,7 +186,7 @@ fn isolated_spare_is_not_copied_to_another_isolated_host() {
         };
         assert_eq!(count_page_bytes(5_000), baseline.page_bytes.total, "seed {seed}");
         // Simultaneous partitions are detected at different times, which allows a copy at each end.
-        // The baseline has two copies.
+        // The baseline has two copies. Later ones are larger, so the count is rounded down.
         let copy_count = count_page_bytes(0) / (baseline.page_bytes.total / 2);
         assert!(copy_count <= 4, "seed {seed}: {copy_count} copies");
     }

@@ -108,7 +108,8 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         };
         // Most exchanges start with a well-formed request for a transfer of any kind.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..5));
-        let (id, is_incremental) = (random.u64(..), epoch % 2 == 0);
+        let id = random.u64(..);
+        let is_incremental = id.is_multiple_of(2);
         let transfer =
             (descriptor.id, epoch, ReplicaId(id), kind, None::<ReplicaId>, is_incremental);
         let process_load = (draw_integer(&mut random), None::<u32>, 0u64);

@@ -162,6 +162,7 @@ fn refuses_a_migration_to_a_host_without_the_arbiter() {
     drop(relay);
     // The move shows that host-1 has detected the isolation. The spare can then be on host-3.
     wait_until(|| cluster.get_match("one")["backup"] == "host-2", TIMEOUT);
+    wait_until(|| cluster.get_match("one")["state"] == "protected", TIMEOUT);
     let output =
         cluster.create_command("match migrate one --from host-1 --to host-3").output().unwrap();
     let error = String::from_utf8_lossy(&output.stderr);
