@@ -26,4 +26,4 @@ pub use frames::FrameError;
 
 /// The version of all that an agent and a runtime of different releases must agree on: this channel,
 /// the descriptors of a new process, log records and step outputs. It is part of the compatibility class.
-pub const RUNTIME_INTERFACE_VERSION: u32 = 3;
+pub const RUNTIME_INTERFACE_VERSION: u32 = 4;

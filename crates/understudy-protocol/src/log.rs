@@ -41,11 +41,13 @@ pub enum MachineVersion {
     Second,
     /// Sockets, files, mappings and timers follow Linux in cases where `Second` gives another result.
     Third,
+    /// The machine of this release. `docs/runtime.md` lists how it differs from `Third`.
+    Fourth,
 }
 
 impl MachineVersion {
     /// The version of new matches.
-    pub const CURRENT: Self = Self::Third;
+    pub const CURRENT: Self = Self::Fourth;
 }
 
 /// One nondeterministic fact that enters a match. Recordings store the index of the variant, so new

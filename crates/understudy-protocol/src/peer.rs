@@ -14,7 +14,7 @@ use crate::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
 use crate::time::{GuestTime, HostTime};
 
 /// The version of the messages between agents. It is part of the compatibility class.
-pub const PEER_PROTOCOL_VERSION: u32 = 4;
+pub const PEER_PROTOCOL_VERSION: u32 = 5;
 
 /// The largest `fragment` of an [`Append`].
 pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_056;
