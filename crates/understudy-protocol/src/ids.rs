@@ -71,6 +71,26 @@ define_counter! {
     Epoch(u64)
 }
 
+impl Epoch {
+    /// The largest epoch. The header of a player packet has 40 bits for it.
+    pub const MAX: Self = Self((1 << 40) - 1);
+
+    /// The distance between an epoch and its counterpart in the next generation.
+    const GENERATION_STRIDE: u64 = 1 << 28;
+
+    /// Returns how often a primary has stored the record again after the arbiter had lost it.
+    pub fn get_generation(self) -> u64 {
+        self.0 / Self::GENERATION_STRIDE
+    }
+
+    /// Returns the epoch in which the primary of this one continues after the arbiter has lost the
+    /// record, or `None` after 4,095 generations. It exceeds every epoch that the lost record can have
+    /// reached, and the primaries of different epochs get different results.
+    pub fn advance_generation(self) -> Option<Self> {
+        self.0.checked_add(Self::GENERATION_STRIDE).map(Self).filter(|epoch| *epoch <= Self::MAX)
+    }
+}
+
 define_counter! {
     /// The index of a log record and of the step that runs it. The first record is step 1.
     Step(u64)

@@ -6,6 +6,7 @@ use std::fmt::Debug;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use understudy_protocol::gateway::GatewayRecord;
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::program::{ExitStatus, Transport};
 use understudy_protocol::records::{
     HostLiveness, HostRecord, MatchOutcome, MatchRecord, MatchStatus, ReconfigurationCause,
@@ -134,4 +135,47 @@ fn stored_enums_have_only_the_released_variants() {
     assert_variants::<MatchOutcome>(&["ended", "lost"]);
     let causes = ["start", "primary_lost", "backup_lost", "drift", "preemption", "migration"];
     assert_variants::<ReconfigurationCause>(&causes);
+}
+
+const QUORUM_RECORD: &str = r#"{"version":3,"value":[
+    [1,"duel",[["udp",7000]],{"mode":"ctf"},"ab",2,true,false,3],4,
+    [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","[::1]:1","[::1]:2"]],
+    "drift",9,10,null,
+    [[11,[12,"c","r3","10.0.0.3:1","10.0.0.3:2"]],[13,[14,"d","r4","10.0.0.4:1","10.0.0.4:2"]]],1]}"#;
+
+fn get_written_version(record: &MatchRecord) -> Value {
+    let encoded = record.encode_record();
+    assert_eq!(MatchRecord::decode_record(&encoded).unwrap(), *record);
+    serde_json::from_slice::<Value>(&encoded).unwrap()["version"].take()
+}
+
+#[test]
+fn writes_version_1_only_if_its_readers_interpret_the_record_correctly() {
+    let mut record = assert_round_trip::<MatchRecord>(QUORUM_RECORD);
+    let members: Vec<_> = record.list_members().cloned().collect();
+    assert_eq!(members.iter().map(|it| it.replica.0).collect::<Vec<_>>(), [5, 7, 11, 13]);
+    for (member_count, undecided_count, expected_version) in
+        [(4, 0, 3), (3, 0, 3), (2, 1, 3), (2, 0, 1)]
+    {
+        record.set_members(members[..member_count].iter().cloned());
+        record.undecided_count = undecided_count;
+        assert_eq!(get_written_version(&record), expected_version);
+    }
+    assert_eq!(record, assert_round_trip(POSITIONAL_RECORD));
+}
+
+#[test]
+fn rejects_a_record_with_five_members() {
+    let text = QUORUM_RECORD.replace("[[11,", r#"[[15,[16,"e","r5","[::1]:1","[::1]:2"]],[11,"#);
+    let error = MatchRecord::decode_record(text.as_bytes()).unwrap_err().to_string();
+    assert!(error.contains("has 5 members; the limit is 4"), "{error}");
+}
+
+#[test]
+fn generations_preserve_the_order_of_epochs_and_fit_in_a_player_packet() {
+    let [first, second] = [Epoch(7), Epoch(8)].map(|epoch| epoch.advance_generation().unwrap());
+    assert!(Epoch(100_000_000) < first && first < second);
+    assert_eq!([Epoch(7), first, second].map(Epoch::get_generation), [0, 1, 1]);
+    let last = std::iter::successors(Some(first), |epoch| epoch.advance_generation()).last();
+    assert_eq!(last.map(Epoch::get_generation), Some(4_095));
 }

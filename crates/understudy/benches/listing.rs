@@ -382,6 +382,8 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         drift_count: 0,
         preemption_count: 0,
         end: None,
+        further_followers: Vec::new(),
+        undecided_count: 0,
     };
     (record, status)
 }

@@ -93,6 +93,8 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         drift_count: 0,
         preemption_count: 0,
         end: None,
+        further_followers: Vec::new(),
+        undecided_count: 0,
     }
 }
 

@@ -231,6 +231,8 @@ impl Replica {
                 drift_count: configuration.drift_count,
                 preemption_count: configuration.preemption_count,
                 end: None,
+                further_followers: Vec::new(),
+                undecided_count: 0,
             };
             (Box::new(record), configuration.revision)
         });

@@ -511,6 +511,8 @@ impl Replica {
             preemption_count: (previous.map_or(0, |record| record.preemption_count))
                 .saturating_add(count_cause(ReconfigurationCause::Preemption)),
             end: None,
+            further_followers: Vec::new(),
+            undecided_count: 0,
         }));
     }
 

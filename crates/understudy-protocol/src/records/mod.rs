@@ -17,8 +17,15 @@ use crate::overload::OverloadReport;
 use crate::program::{ExitStatus, Port};
 use crate::time::WallTime;
 
-/// The format version that this release writes.
+/// The format version that all releases read.
 pub const RECORD_FORMAT_VERSION: u32 = 1;
+
+/// The format version of a [`MatchRecord`] that a reader of version 1 would misinterpret. Version 2
+/// marks a pointer to another arbiter shard. See journal/match-record-format.md.
+pub const QUORUM_RECORD_FORMAT_VERSION: u32 = 3;
+
+/// The largest number of members of a match, including the primary.
+pub const MAX_MEMBER_COUNT: usize = 4;
 
 /// The reason why a stored value could not be read.
 #[derive(Debug, thiserror::Error)]
@@ -27,9 +34,7 @@ pub enum RecordError {
     #[error("malformed arbiter record: {0}")]
     Malformed(#[from] serde_json::Error),
     /// A later release wrote the value.
-    #[error(
-        "arbiter record has format version {0}; this release reads version {RECORD_FORMAT_VERSION}"
-    )]
+    #[error("arbiter record has format version {0}, which this release does not read")]
     UnsupportedVersion(u32),
 }
 
@@ -39,8 +44,8 @@ struct Envelope<T> {
     value: T,
 }
 
-fn encode_envelope(value: impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(&Envelope { version: RECORD_FORMAT_VERSION, value })
+fn encode_envelope(version: u32, value: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&Envelope { version, value })
         .expect("records contain only string-keyed maps")
 }
 
@@ -48,6 +53,9 @@ fn encode_envelope(value: impl Serialize) -> Vec<u8> {
 pub trait StoredRecord: Serialize + DeserializeOwned {
     /// The prefix of all keys of this type.
     const KEY_PREFIX: &'static str;
+
+    /// The format versions that `decode_record` accepts.
+    const FORMAT_VERSIONS: &'static [u32] = &[RECORD_FORMAT_VERSION];
 
     /// Returns the key for `name`.
     fn format_key(name: &str) -> String {
@@ -61,14 +69,14 @@ pub trait StoredRecord: Serialize + DeserializeOwned {
 
     /// Returns the stored form.
     fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(self)
+        encode_envelope(RECORD_FORMAT_VERSION, self)
     }
 
     /// Parses the stored form and checks its version.
     fn decode_record(bytes: &[u8]) -> Result<Self, RecordError> {
-        let check_version = |version| match version {
-            RECORD_FORMAT_VERSION => Ok(()),
-            _ => Err(RecordError::UnsupportedVersion(version)),
+        let check_version = |version| match Self::FORMAT_VERSIONS.contains(&version) {
+            true => Ok(()),
+            false => Err(RecordError::UnsupportedVersion(version)),
         };
         match serde_json::from_slice(bytes) {
             Ok(Envelope { version, value }) => check_version(version).map(|()| value),
@@ -298,7 +306,7 @@ pub struct MatchRecord {
     pub epoch: Epoch,
     /// The member that appends to the log.
     pub primary: Member,
-    /// The member that verifies the outputs.
+    /// The first follower. Use [`Self::list_members`] unless the position matters.
     pub backup: Member,
     /// Why this configuration replaced the preceding one.
     pub cause: ReconfigurationCause,
@@ -308,9 +316,63 @@ pub struct MatchRecord {
     pub preemption_count: u32,
     /// Present once the match is over.
     pub end: Option<MatchEnd>,
+    /// The followers after `backup`. There are at most [`MAX_MEMBER_COUNT`] - 2.
+    #[serde(default, deserialize_with = "deserialize_further_followers")]
+    pub further_followers: Vec<Member>,
+    /// The number of drift votes in which no two members had the same result.
+    #[serde(default)]
+    pub undecided_count: u32,
+}
+
+fn deserialize_further_followers<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Member>, D::Error> {
+    let followers = Vec::<Member>::deserialize(deserializer)?;
+    match followers.len() + 2 {
+        ..=MAX_MEMBER_COUNT => Ok(followers),
+        member_count => Err(serde::de::Error::custom(format!(
+            "the record has {member_count} members; the limit is {MAX_MEMBER_COUNT}"
+        ))),
+    }
 }
 
 impl MatchRecord {
+    /// Returns the two to four members, the primary first.
+    pub fn list_members(&self) -> impl Iterator<Item = &Member> + Clone {
+        std::iter::once(&self.primary).chain(self.list_followers())
+    }
+
+    /// Returns the members other than the primary, `backup` first.
+    pub fn list_followers(&self) -> impl Iterator<Item = &Member> + Clone {
+        std::iter::once(&self.backup).chain(&self.further_followers)
+    }
+
+    /// Replaces all members. The first of `members` becomes the primary.
+    ///
+    /// # Panics
+    /// If `members` has fewer than two or more than [`MAX_MEMBER_COUNT`] items.
+    pub fn set_members(&mut self, members: impl IntoIterator<Item = Member>) {
+        let mut members = members.into_iter();
+        self.primary = members.next().expect("a match has a primary");
+        self.backup = members.next().expect("a match has a follower");
+        self.further_followers = members.collect();
+        assert!(self.list_members().count() <= MAX_MEMBER_COUNT);
+    }
+
+    /// Returns whether a drift was resolved without a majority, so that the state may be damaged.
+    pub fn is_undecided(&self) -> bool {
+        self.undecided_count > 0
+    }
+
+    /// Returns the lowest format version whose readers interpret the record correctly. A reader of
+    /// version 1 records a loss once `primary` and `backup` are gone, and drops the fields after `end`.
+    fn get_format_version(&self) -> u32 {
+        match self.further_followers.is_empty() && !self.is_undecided() {
+            true => RECORD_FORMAT_VERSION,
+            false => QUORUM_RECORD_FORMAT_VERSION,
+        }
+    }
+
     /// Returns whether this record is `claim`, apart from the hosts that have received its results since.
     pub fn is_result_of(&self, claim: &Self) -> bool {
         // An agent of an earlier release drops `has_listened` when it adds itself to those hosts.
@@ -328,13 +390,14 @@ impl MatchRecord {
 
 impl StoredRecord for MatchRecord {
     const KEY_PREFIX: &'static str = "matches/";
+    const FORMAT_VERSIONS: &'static [u32] = &[RECORD_FORMAT_VERSION, QUORUM_RECORD_FORMAT_VERSION];
 
     fn get_shard_index(&self) -> u8 {
         self.descriptor.arbiter_shard
     }
 
     fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(Positional(self))
+        encode_envelope(self.get_format_version(), Positional(self))
     }
 }
 
@@ -444,6 +507,6 @@ impl StoredRecord for MatchStatus {
     const KEY_PREFIX: &'static str = "status/";
 
     fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(Positional(self))
+        encode_envelope(RECORD_FORMAT_VERSION, Positional(self))
     }
 }

@@ -9,11 +9,12 @@
 //! `#[serde(default)]`, and is listed here after `; added:`. Its struct is written as an array while
 //! all added fields have their defaults, and as an object otherwise.
 
-use serde::ser::SerializeStruct;
+use serde::ser::{SerializeSeq, SerializeStruct};
 use serde::{Serialize, Serializer};
 
 use super::{
-    HostIdentity, MatchDescriptor, MatchRecord, MatchStatus, Member, ReconfigurationReport,
+    HostIdentity, MatchDescriptor, MatchRecord, MatchStatus, Member, RECORD_FORMAT_VERSION,
+    ReconfigurationReport,
 };
 use crate::program::Port;
 
@@ -50,10 +51,39 @@ macro_rules! define_field_order {
     };
 }
 
-define_field_order!(
-    MatchRecord: descriptor as Positional, epoch, primary as Positional, backup as Positional, cause,
-    drift_count, preemption_count, end
-);
+/// Version 1 ends after `end`. The later version has no earlier readers, so it is a longer array.
+impl Serialize for Positional<'_, MatchRecord> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let MatchRecord {
+            descriptor,
+            epoch,
+            primary,
+            backup,
+            cause,
+            drift_count,
+            preemption_count,
+            end,
+            further_followers,
+            undecided_count,
+        } = self.0;
+        let is_extended = self.0.get_format_version() != RECORD_FORMAT_VERSION;
+        let mut array = serializer.serialize_seq(None)?;
+        array.serialize_element(&Positional(descriptor))?;
+        array.serialize_element(epoch)?;
+        array.serialize_element(&Positional(primary))?;
+        array.serialize_element(&Positional(backup))?;
+        array.serialize_element(cause)?;
+        array.serialize_element(drift_count)?;
+        array.serialize_element(preemption_count)?;
+        array.serialize_element(end)?;
+        if is_extended {
+            array.serialize_element(&Positional(further_followers))?;
+            array.serialize_element(undecided_count)?;
+        }
+        array.end()
+    }
+}
+
 define_field_order!(
     MatchStatus: id, epoch, spare_host, memory_drift_step, unsupported_features,
     history as Positional; added: has_listened, connection_failures, unreachable_ports, overload,
