@@ -7,7 +7,6 @@ mod cpu_monitor;
 mod disk;
 mod eviction;
 mod expiry;
-pub mod first_release;
 mod gateway_directory;
 mod gateways;
 pub mod heap;

@@ -4,7 +4,6 @@ mod commands;
 mod downloads;
 mod error;
 mod extract;
-mod first_release;
 mod forward;
 mod host_probe;
 mod host_table;

@@ -16,7 +16,6 @@ use understudy_protocol::records::Member;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
-use super::first_release::{accept_anonymous_signal, deliver_signal_once};
 use super::forward::SHORT_PROBE_TIMEOUT;
 use super::host_table::AgentCondition;
 use super::records::MatchView;
@@ -27,10 +26,10 @@ const SIGNAL_RANGE: RangeInclusive<u8> = 1..=64;
 /// How long a signal waits for a match that is recovering.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A primary answers within a second, unless the thread that runs it hangs.
-pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// In the response to a forwarded signal, the stop age in milliseconds: the time since the program
-/// received the SIGTERM of a stop. An agent of an earlier release omits it.
+/// received the SIGTERM of a stop.
 const STOP_AGE_HEADER: &str = "understudy-stop-age-milliseconds";
 
 fn create_forwarded_response(stop_age: Duration) -> Response {
@@ -83,22 +82,17 @@ pub(super) async fn signal_match(
         }
     }
     let view = state.read_match(&name, expected_id).await?;
-    if !is_forwarded {
-        let result = deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await;
-        state.report_isolation(result).await?;
-    } else if key.is_none() {
-        accept_anonymous_signal(&state, &view, number).await?;
-    } else {
-        return accept_forwarded_signal(&state, &view, command)
-            .await
-            .map(create_forwarded_response);
+    if is_forwarded {
+        let result = accept_forwarded_signal(&state, &view, command).await;
+        return result.map(create_forwarded_response);
     }
+    state.report_isolation(deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 
 /// Gives `command` to the replica on this host. The host of the backup passes it to the primary.
 /// Returns the stop age.
-pub(super) async fn accept_forwarded_signal(
+async fn accept_forwarded_signal(
     state: &ApiState,
     view: &MatchView,
     command: SignalCommand,
@@ -138,7 +132,7 @@ fn convert_error(error: CommandError) -> RequestError {
 
 /// Gives `command` to the host of `member`. That of the backup passes it to the primary.
 /// Returns the stop age.
-pub(super) async fn signal_member(
+async fn signal_member(
     state: &ApiState,
     view: &MatchView,
     Member { host, .. }: &Member,
@@ -175,11 +169,6 @@ pub(super) async fn deliver_signal(
     command: SignalCommand,
     frozen_timeout: Duration,
 ) -> ApiResult<Duration> {
-    if view.is_on_first_release() && command.number != SignalCommand::KILL.number {
-        return deliver_signal_once(state, view, command, frozen_timeout)
-            .await
-            .map(|()| Duration::ZERO);
-    }
     let deadline = Instant::now() + frozen_timeout;
     loop {
         // Only an attempt after the deadline shows that the match is frozen, and not this agent.

@@ -47,7 +47,6 @@ const CONSOLE_TAIL_BYTES: u64 = 2_000;
 /// The longest interval between reads of a match that is starting, which may take minutes.
 const MAX_STARTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// An earlier release ignores this query, and starts the match itself.
 #[derive(serde::Serialize, serde::Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use understudy_operator::api::{ErrorCode, IssueTokensRequest, MatchQuery, TokenList};
+use understudy_operator::api::{IssueTokensRequest, MatchQuery, TokenList};
 use understudy_protocol::program::Port;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::{TokenClaims, generate_random_bytes, issue_token};
@@ -43,12 +43,6 @@ pub(super) async fn issue_tokens(
 
     let record = view.get_record();
     let port_mask = compute_port_mask(&record.descriptor, &request)?;
-    if port_mask.is_some() && view.is_on_first_release() {
-        let message = format!(
-            "match {name} runs on hosts of release 0.1.0, which admit no token that is limited to ports"
-        );
-        return Err(RequestError::new(ErrorCode::Conflict, message));
-    }
     let members = [&record.primary, &record.backup].map(|member| member.host.player_address);
     let agents = choose_token_agents(&members, state.node.get_membership().list_hosts());
     let first_player_id = player_id.unwrap_or_else(|| u64::from_le_bytes(generate_random_bytes()));

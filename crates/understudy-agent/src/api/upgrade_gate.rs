@@ -1,7 +1,7 @@
 //! Decides whether a rolling upgrade may go on to the next hosts.
 //!
 //! The matches of a release with other protocols cannot move to this one. Each restart therefore
-//! leaves them fewer hosts, and an agent of release 0.1.0 exits even if its matches cannot move.
+//! leaves them fewer hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,7 +13,7 @@ use understudy_core::placement::{
     CPU_SAMPLE_INTERVAL, LIVENESS_RENEWAL_INTERVAL, SATURATION_THRESHOLD,
 };
 use understudy_operator::api::{HostInfo, HostState};
-use understudy_protocol::compatibility::{CPU_SEPARATOR, has_same_protocols, is_first_release};
+use understudy_protocol::compatibility::{CPU_SEPARATOR, has_same_protocols};
 use understudy_protocol::records::MatchRecord;
 
 use super::ApiState;
@@ -198,13 +198,11 @@ fn count_racks<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> usize {
 }
 
 /// Returns the number of racks in which one of `hosts` runs with the CPU of `class`, in any release.
-/// The hash of release 0.1.0 is not comparable, so every CPU counts for it.
 fn count_cpu_racks(hosts: &[HostInfo], class: &str) -> usize {
     let cpu_hash = class.rsplit(CPU_SEPARATOR).next();
     count_racks(hosts.iter().filter(|host| {
         host.state != HostState::Down
-            && (is_first_release(class)
-                || host.compatibility_class.rsplit(CPU_SEPARATOR).next() == cpu_hash)
+            && host.compatibility_class.rsplit(CPU_SEPARATOR).next() == cpu_hash
     }))
 }
 

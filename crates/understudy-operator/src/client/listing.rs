@@ -82,9 +82,9 @@ async fn map_body_lines<T: Send>(
         }
     }
     drop(writer);
-    // An agent of an earlier release sends one page without a newline.
-    let remainder = splitter.line;
-    results.extend((!remainder.is_empty()).then(|| map_line(remainder)));
+    if !splitter.line.is_empty() {
+        return Err(create_decoding_error("the response ends inside a page"));
+    }
     Ok(results)
 }
 

@@ -103,14 +103,8 @@ impl ApiClient {
         request.validate_values().map_err(ClientError::InvalidInput)?;
         let start = ApiRequest::new(Method::POST, "/v1/matches").set_body(request);
         let query = ApiRequest::new(Method::GET, format_match_path(&request.name, "/generation")?);
-        match self.fetch_json::<NameGeneration>(query).await {
-            Ok(generation) => self.fetch_json(start.set_query(&generation)).await,
-            // During an upgrade, an agent of an earlier release may answer.
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                self.fetch_json(start).await
-            }
-            Err(error) => Err(error),
-        }
+        let generation: NameGeneration = self.fetch_json(query).await?;
+        self.fetch_json(start.set_query(&generation)).await
     }
 
     /// Returns the state and the failover history of a match.
@@ -137,11 +131,7 @@ impl ApiClient {
         timeout: Duration,
     ) -> Result<MatchInfo, ClientError> {
         let body = StopRequest { timeout_seconds: timeout.as_secs_f64().ceil() as u32 };
-        let mut request = self.create_match_request(Method::POST, name, "/stop").await?;
-        // Without a timeout the only signal is SIGKILL, whose repetition has no effect.
-        if body.timeout_seconds > 0 {
-            request = request.require_deduplication();
-        }
+        let request = self.create_match_request(Method::POST, name, "/stop").await?;
         self.fetch_json(request.set_body(&body)).await
     }
 
@@ -154,8 +144,7 @@ impl ApiClient {
         idempotency_key: &str,
     ) -> Result<(), ClientError> {
         let body = SignalRequest { signal, id: Some(self.get_match(name).await?.summary.id) };
-        let request = ApiRequest::new(Method::POST, format_match_path(name, "/signal")?)
-            .require_deduplication();
+        let request = ApiRequest::new(Method::POST, format_match_path(name, "/signal")?);
         self.send_command(request.set_body(&body).set_idempotency_key(idempotency_key.into())).await
     }
 

@@ -15,8 +15,8 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::ClientError;
@@ -48,7 +48,6 @@ pub struct ApiRequest {
     idempotency_key: Option<String>,
     is_forwarded: bool,
     accepts_page_stream: bool,
-    requires_deduplication: bool,
 }
 
 impl ApiRequest {
@@ -61,7 +60,6 @@ impl ApiRequest {
             idempotency_key: None,
             is_forwarded: false,
             accepts_page_stream: false,
-            requires_deduplication: false,
         }
     }
 
@@ -95,12 +93,6 @@ impl ApiRequest {
     #[must_use]
     pub(super) fn accept_page_stream(self) -> Self {
         Self { accepts_page_stream: true, ..self }
-    }
-
-    /// Keeps the request from agents of release 0.1.0, which deliver a signal again at each attempt.
-    #[must_use]
-    pub(super) fn require_deduplication(self) -> Self {
-        Self { requires_deduplication: true, ..self }
     }
 }
 
@@ -148,34 +140,6 @@ impl Transport {
     /// Sends `request` to the agent at `address`. A status other than success is an error.
     /// There is no timeout: combine this with [`Self::wait_until_unresponsive`].
     pub async fn send_request(
-        &self,
-        address: SocketAddr,
-        request: &ApiRequest,
-    ) -> Result<Response<Incoming>, ClientError> {
-        if request.requires_deduplication && self.is_first_release(address).await? {
-            return Err(ClientError::Unreachable(format!(
-                "{address}: not used, since an agent of release 0.1.0 can deliver a signal twice"
-            )));
-        }
-        self.exchange_messages(address, request).await
-    }
-
-    /// Returns whether the agent at `address` is of release 0.1.0. That agent needs no arbiter to answer.
-    pub async fn is_first_release(&self, address: SocketAddr) -> Result<bool, ClientError> {
-        #[derive(Deserialize)]
-        struct ApiDocument {
-            info: ApiInfo,
-        }
-        #[derive(Deserialize)]
-        struct ApiInfo {
-            version: String,
-        }
-        let request = ApiRequest::new(Method::GET, "/openapi.json");
-        let response = read_body(self.exchange_messages(address, &request).await?).await?;
-        Ok(decode_body::<ApiDocument>(response.body())?.info.version == "0.1.0")
-    }
-
-    async fn exchange_messages(
         &self,
         address: SocketAddr,
         request: &ApiRequest,

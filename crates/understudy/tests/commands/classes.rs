@@ -1,6 +1,4 @@
-//! Hosts of different compatibility classes, and agents of release 0.1.0.
-
-mod first_release;
+//! Hosts of different compatibility classes.
 
 use std::fs;
 use std::time::Duration;
