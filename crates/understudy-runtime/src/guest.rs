@@ -204,7 +204,7 @@ impl Guest for Executor<'_> {
             ProcessFile::DetailedMaps => {
                 self.memory.iterate_regions().flat_map(format_region_details).collect()
             }
-            ProcessFile::Processor => format_processor().into(),
+            ProcessFile::Processor => format_processor(self.task.machine_version).into(),
             ProcessFile::Limits => self.task.attributes.format_limits().into(),
             ProcessFile::CommandLine => read_range(&stack.arguments),
             ProcessFile::Environment => read_range(&stack.environment),

@@ -11,7 +11,7 @@ use crate::code::{TrappedInstruction, XsaveError};
 use crate::cpu::cpuid::get_host_cpu;
 use crate::cpu::{self, Exit, Fault, Registers, TICK_INTERVAL};
 use crate::executor::Executor;
-use crate::loader::vdso;
+use crate::loader::{vdso, vsyscall};
 use crate::lock_handoff::HANDOFF_PROBE_LENGTH;
 use crate::memory::{AddressSpace, Protection};
 use crate::spin::{self, Probe};
@@ -49,6 +49,15 @@ const WRITE_ERROR_BIT: u64 = 0b0_0010;
 const FETCH_ERROR_BIT: u64 = 0b1_0000;
 const SEGV_MAPERR: i32 = 1;
 const SEGV_ACCERR: i32 = 2;
+/// The fault of a jump into the vsyscall page beside its functions. What the host reports for it depends
+/// on its boot options and on its last trap.
+const MISALIGNED_VSYSCALL_FAULT: Fault = Fault {
+    signal: libc::SIGSEGV,
+    code: libc::SI_KERNEL,
+    address: 0,
+    trap_number: GENERAL_PROTECTION_TRAP,
+    error_code: 0,
+};
 
 /// Why the current thread no longer runs.
 enum Stop {
@@ -218,6 +227,7 @@ impl Executor<'_> {
             };
             match stop {
                 None => {}
+                Some(Stop::Exited(Exit::Fault(fault))) if self.emulate_vsyscall(&fault) => {}
                 Some(Stop::Exited(Exit::Fault(fault))) if self.emulate_within_run(&fault) => {
                     emulation_count += 1;
                     if emulation_count == MAX_EMULATION_COUNT && !self.is_thread_alone() {
@@ -333,7 +343,7 @@ impl Executor<'_> {
                 true
             }
             Some(_) => false,
-            None => self.emulate_xsave().is_ok(),
+            None => self.emulate_xgetbv() || self.emulate_xsave().is_ok(),
         }
     }
 
@@ -354,8 +364,17 @@ impl Executor<'_> {
     }
 
     fn handle_fault(&mut self, mut fault: Fault) {
+        if self.emulate_vsyscall(&fault) {
+            return;
+        }
         let rip = self.task.threads.get_current().context.registers.rip;
+        if vsyscall::contains_address(rip) && self.task.machine_version >= MachineVersion::Fourth {
+            return self.deliver_fault(MISALIGNED_VSYSCALL_FAULT);
+        }
         if fault.trap_number == GENERAL_PROTECTION_TRAP {
+            if self.emulate_xgetbv() {
+                return;
+            }
             if let Some(instruction) = self.find_trapped_instruction(rip) {
                 return self.emulate_instruction(instruction);
             }
@@ -383,7 +402,11 @@ impl Executor<'_> {
         let registers = &mut self.task.threads.get_current_mut().context.registers;
         registers.rip += instruction.get_encoding().len() as u64;
         if instruction == TrappedInstruction::Cpuid {
-            let values = get_host_cpu().emulate_cpuid(registers.rax as u32, registers.rcx as u32);
+            let values = get_host_cpu().emulate_cpuid(
+                self.task.machine_version,
+                registers.rax as u32,
+                registers.rcx as u32,
+            );
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = values.map(u64::from);
             return;
         }

@@ -37,6 +37,10 @@ const UNRESTRICTED_SYSCALLS: &[i64] = &[
     libc::SYS_writev,
 ];
 
+/// The syscalls that Linux makes for a call into the vsyscall page. They raise `SIGSYS`, so that the
+/// runtime can answer them.
+const VSYSCALLS: [i64; 3] = [libc::SYS_gettimeofday, libc::SYS_time, libc::SYS_getcpu];
+
 /// Makes the kernel kill match processes before their agent when the host runs out of memory.
 const OOM_SCORE_ADJUSTMENT: &str = "500";
 
@@ -100,8 +104,18 @@ pub fn confine_process() -> Result<(), Box<dyn Error>> {
         SeccompRule::new(vec![SeccompCondition::new(3, SeccompCmpArgLen::Dword, lacks_flag, 0)?])
     });
     rules.insert(libc::SYS_mmap, mapping_rules.into_iter().collect::<Result<_, _>>()?);
-    let refusal = SeccompAction::Errno(libc::EPERM as u32);
-    let filter = SeccompFilter::new(rules, refusal, SeccompAction::Allow, TargetArch::x86_64)?;
+    // A trap of one filter takes precedence over an error of another.
+    let vsyscall_rules = VSYSCALLS.into_iter().map(|number| (number, Vec::new())).collect();
+    apply_filter(vsyscall_rules, SeccompAction::Trap, SeccompAction::Allow)?;
+    apply_filter(rules, SeccompAction::Allow, SeccompAction::Errno(libc::EPERM as u32))
+}
+
+fn apply_filter(
+    rules: BTreeMap<i64, Vec<SeccompRule>>,
+    match_action: SeccompAction,
+    mismatch_action: SeccompAction,
+) -> Result<(), Box<dyn Error>> {
+    let filter = SeccompFilter::new(rules, mismatch_action, match_action, TargetArch::x86_64)?;
     Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
 }
 

@@ -229,9 +229,10 @@ fn replay_runs_a_recording_of_release_0_2_0() {
 }
 
 #[test]
-fn replay_gives_recordings_of_machine_version_2_the_results_of_that_version() {
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/machine_2");
-    for name in ["files", "sockets"] {
+fn replay_gives_recordings_of_earlier_machine_versions_the_results_of_that_version() {
+    for (version, name) in [(2, "files"), (2, "sockets"), (3, "cpu")] {
+        let fixtures =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/machine_{version}"));
         let directory = TempDir::new().unwrap();
         fs::copy(fixtures.join(name), directory.path().join(name)).unwrap();
         let recording = fixtures.join(format!("{name}_recording"));

@@ -18,6 +18,21 @@ fn code_is_selected_for_the_virtual_cpu() {
     assert!(stderr.ends_with("avx512f=0 rdrand=0 rdseed=0\n"), "{stderr}");
 }
 
+#[test]
+fn code_that_is_selected_by_the_model_runs_on_the_host() {
+    Guest::build_command("cpu_model.c").run_repeatably(&ExitStatus::Exited(0));
+}
+
+#[test]
+fn the_in_use_bits_of_xgetbv_follow_from_the_registers() {
+    Guest::build_command("in_use_bits.c").run_repeatably(&ExitStatus::Exited(0));
+}
+
+#[test]
+fn calls_into_the_vsyscall_page_read_the_virtual_clock() {
+    Guest::build_command("vsyscall.c -static").run_repeatably(&ExitStatus::Exited(0));
+}
+
 /// The kind of failure in rr-debugger/rr#3001, where the report is far from its cause.
 #[test]
 fn rdrand_is_found_in_memory_before_it_reaches_the_output() {

@@ -2,7 +2,7 @@
 //!
 //! A hot `syscall` becomes a jump to the call gate. `cpuid`, `rdtsc` and `rdtscp` become a trapping
 //! byte, so that the hardware traps, which slow every context switch of the host, can stay off.
-//! So do `xsave` and the other saves of the floating-point state, which have no hardware trap.
+//! So do `xgetbv`, `xsave` and the other saves of the floating-point state, which have no hardware trap.
 //! Patches are state like any other: every replica makes them at the same point, and snapshots hold
 //! them. Only read-only mappings of files are patched.
 
@@ -26,10 +26,11 @@ use crate::cpu::InstructionTraps;
 use crate::executor::Executor;
 use crate::memory::{Backing, Region};
 
-/// The first byte of `cpuid`, `rdtsc`, `rdtscp` and `xsave`.
+/// The first byte of `cpuid`, `rdtsc`, `rdtscp`, `xgetbv` and `xsave`.
 const ESCAPE_BYTE: u8 = 0x0f;
 /// `hlt`, which raises the same fault as the hardware traps.
 const TRAP_BYTE: u8 = 0xf4;
+const XGETBV_ENCODING: [u8; 3] = [ESCAPE_BYTE, 0x01, 0xd0];
 
 /// An instruction whose result would differ between replicas.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -122,6 +123,21 @@ impl Executor<'_> {
             bytes
                 .is_ok_and(|bytes| bytes[1..] == encoding[1..] && (is_patched || bytes == encoding))
         })
+    }
+
+    /// Executes the patched `xgetbv` at which the current thread has trapped, and returns whether there
+    /// is one that does not fault.
+    pub fn emulate_xgetbv(&mut self) -> bool {
+        let context = &mut self.task.threads.get_current_mut().context;
+        let registers = &mut context.registers;
+        let is_xgetbv = self.task.code.trap_addresses.get(&registers.rip) == Some(&ESCAPE_BYTE)
+            && (self.memory.get_bytes(registers.rip, XGETBV_ENCODING.len()))
+                .is_ok_and(|bytes| bytes[1..] == XGETBV_ENCODING[1..]);
+        let read_register = || context.extended_state.read_control_register(registers.rcx as u32);
+        let Some(value) = is_xgetbv.then(read_register).flatten() else { return false };
+        (registers.rax, registers.rdx) = (value & 0xffff_ffff, value >> 32);
+        registers.rip += XGETBV_ENCODING.len() as u64;
+        true
     }
 
     /// Restores the code of every patch that `range` touches, before the guest changes the range.

@@ -1,4 +1,4 @@
-//! Finds `cpuid`, `rdtsc`, `rdtscp` and the instructions that save the floating-point state in the code of an ELF file.
+//! Finds `cpuid`, `rdtsc`, `rdtscp`, `xgetbv` and the instructions that save the floating-point state in the code of an ELF file.
 //!
 //! Their bytes also occur inside other instructions and in tables that hand-written code keeps among
 //! its functions, where a patch would corrupt the program. So a match is patched only if it is known
@@ -12,10 +12,10 @@ use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::{FileHeader, ProgramHeader, SectionHeader};
 use understudy_protocol::log::MachineVersion;
 
-use super::TrappedInstruction;
 use super::decode::{MAX_INSTRUCTION_BYTES, decode_instructions, is_rex_prefix};
 use super::go_functions::GoFunctions;
 use super::xsave::{SaveKind, X87_SAVE_OPCODES, XSAVE_OPCODE};
+use super::{TrappedInstruction, XGETBV_ENCODING};
 
 /// How far before a match decoding starts if no function is known to contain it. Decoding from a
 /// wrong offset joins the true instruction stream within a few instructions.
@@ -51,9 +51,14 @@ pub(super) fn scan_bytes(file: &[u8], range: Range<usize>, version: MachineVersi
             }
         }
     }
-    // No hardware trap could back a guard, so an uncertain save is left as it is.
+    // No hardware trap could back a guard, so an uncertain `xgetbv` or save is left as it is.
     let Some(layout) = layout else { return scan };
     let code = &file[range.clone()];
+    if version >= MachineVersion::Fourth {
+        let indexes = memchr::memmem::find_iter(code, &XGETBV_ENCODING)
+            .filter(|index| layout.classify_match(range.start + index) == Verdict::Instruction);
+        scan.offsets.extend(indexes.map(|index| index as u64));
+    }
     let x87_indexes = memchr::memchr2_iter(X87_SAVE_OPCODES[0], X87_SAVE_OPCODES[1], code);
     for index in memchr::memmem::find_iter(code, &XSAVE_OPCODE).chain(x87_indexes) {
         let offset = range.start + index;

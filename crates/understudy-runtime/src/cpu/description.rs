@@ -1,5 +1,6 @@
 //! The text of `/proc/cpuinfo`, which follows from the `cpuid` table of the guest.
 
+use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
 use super::cpuid::get_host_cpu;
@@ -20,7 +21,7 @@ const FLAGS: [(u32, usize, FlagNames); 6] = [
         (0, "pni"), (1, "pclmulqdq"), (9, "ssse3"), (12, "fma"), (13, "cx16"), (19, "sse4_1"), (20, "sse4_2"),
         (22, "movbe"), (23, "popcnt"), (25, "aes"), (26, "xsave"), (28, "avx"), (29, "f16c"),
     ]),
-    (0x8000_0001, 2, &[(0, "lahf_lm"), (5, "abm"), (8, "3dnowprefetch")]),
+    (0x8000_0001, 2, &[(0, "lahf_lm"), (5, "abm"), (6, "sse4a"), (8, "3dnowprefetch")]),
     (7, 1, &[(0, "fsgsbase"), (3, "bmi1"), (5, "avx2"), (8, "bmi2"), (9, "erms"), (19, "adx"), (29, "sha_ni")]),
 ];
 
@@ -28,15 +29,12 @@ const FLAGS: [(u32, usize, FlagNames); 6] = [
 #[cfg(test)]
 const UNLISTED_FLAG: (u32, usize, u32) = (1, 2, 27);
 
-fn read_leaf(leaf: u32) -> [u32; 4] {
-    get_host_cpu().emulate_cpuid(leaf, 0)
-}
-
 fn decode_text(words: &[u32]) -> String {
     String::from_utf8_lossy(words.as_bytes()).trim_end_matches('\0').to_owned()
 }
 
-pub fn format_processor() -> String {
+pub fn format_processor(version: MachineVersion) -> String {
+    let read_leaf = |leaf| get_host_cpu().emulate_cpuid(version, leaf, 0);
     let [max_leaf, vendor_start, vendor_end, vendor_middle] = read_leaf(0);
     let [signature, ..] = read_leaf(1);
     let get_field = |shift: u32, mask: u32| signature >> shift & mask;
@@ -63,11 +61,16 @@ pub fn format_processor() -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cpu::cpuid::LEAF_1_EDX;
 
     #[test]
     fn names_every_feature_that_cpuid_reports() {
+        let read_leaf = |leaf| get_host_cpu().emulate_cpuid(MachineVersion::CURRENT, leaf, 0);
         for (leaf, register, names) in FLAGS {
-            for bit in (0..32).filter(|bit| read_leaf(leaf)[register] >> bit & 1 == 1) {
+            // Linux lists the bits that AMD repeats from leaf 1 once.
+            let repeated_bits = if (leaf, register) == (0x8000_0001, 3) { LEAF_1_EDX } else { 0 };
+            let bits = read_leaf(leaf)[register] & !repeated_bits;
+            for bit in (0..32).filter(|bit| bits >> bit & 1 == 1) {
                 let is_named = names.iter().any(|(named_bit, _)| *named_bit == bit);
                 assert!(is_named || (leaf, register, bit) == UNLISTED_FLAG, "{leaf:#x}: bit {bit}");
             }

@@ -89,6 +89,16 @@ impl ExtendedState {
         Self::from_bytes(&self.0).0
     }
 
+    /// Returns the result of `xgetbv` for the register with `index`, or `None` if it does not exist.
+    /// XCR0 has the components of the `cpuid` table, and the in-use bits are the canonical ones.
+    pub fn read_control_register(&self, index: u32) -> Option<u64> {
+        match index {
+            0 => Some(get_host_cpu().components),
+            1 => Some(read_component_bits(&self.to_bytes())),
+            _ => None,
+        }
+    }
+
     /// Returns a canonical area, and the ranges of it that XSAVE writes for `requested_components`
     /// to an area whose header holds `stored_components`.
     pub fn save_components(

@@ -6,6 +6,7 @@ pub mod cpuid;
 mod delay_loop;
 pub mod description;
 mod extended_state;
+mod model;
 mod setup;
 mod switch;
 

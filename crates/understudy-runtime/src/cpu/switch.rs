@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use super::delay_loop::{execute_instruction, fetch_code};
 use super::{Context, Registers};
+use crate::loader::vsyscall;
 use crate::memory::{AddressSpace, GUEST_END};
 
 /// The address of the call gate. Guest code enters it by a jump, with the registers of a `syscall`
@@ -23,6 +24,7 @@ pub(super) const TICK_SIGNAL: i32 = libc::SIGVTALRM;
 
 const SELECTOR_ALLOW: u8 = 0;
 const SELECTOR_BLOCK: u8 = 1;
+const SYS_SECCOMP: i32 = 1;
 const SYS_USER_DISPATCH: i32 = 2;
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 const PUSHF_OPCODE: u8 = 0x9c;
@@ -211,6 +213,12 @@ unsafe extern "C" fn save_signal_context(
         (TICK_SIGNAL, _) => Exit::Tick,
         (libc::SIGSYS, SYS_USER_DISPATCH) if architecture == AUDIT_ARCH_X86_64 => Exit::Syscall,
         (libc::SIGSYS, SYS_USER_DISPATCH) => Exit::LegacySyscall,
+        // Linux has already emulated the return from the vsyscall page, which this undoes.
+        (libc::SIGSYS, code @ SYS_SECCOMP) if vsyscall::contains_address(address) => {
+            context.registers.rip = address;
+            context.registers.rsp -= 8;
+            Exit::Fault(Fault { signal, code, address, trap_number: 0, error_code: 0 })
+        }
         // Another process sent the signal, or seccomp did: it is not part of the log.
         (libc::SIGSYS, _) | (_, ..=0) => report_runtime_fault(signal, information, frame),
         (_, code) => Exit::Fault(Fault {

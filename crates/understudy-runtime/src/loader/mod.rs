@@ -3,6 +3,7 @@
 mod elf;
 mod stack;
 pub mod vdso;
+pub mod vsyscall;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

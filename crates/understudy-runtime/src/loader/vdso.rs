@@ -84,6 +84,21 @@ pub fn map_vdso(
     memory.protect_range(VDSO_START..VDSO_START + PAGE_BYTES, Protection::READ_EXECUTE)
 }
 
+/// A function of the vDSO, with its index in the symbol table.
+#[derive(Debug, Clone, Copy)]
+pub enum Function {
+    Gettimeofday = 2,
+    Time = 3,
+    Getcpu = 5,
+}
+
+/// Returns the address of `function` in the guest, from the third machine version.
+pub fn get_function_address(function: Function) -> u64 {
+    let symbols = (&raw const understudy_vdso_checked_symbols).cast::<libc::Elf64_Sym>();
+    // SAFETY: The table in vdso.s is aligned, and has six entries.
+    VDSO_START + unsafe { symbols.add(function as usize).read() }.st_value
+}
+
 /// Returns whether `address` is in the code page. A thread must not be switched out within a clock read.
 pub fn contains_address(address: u64) -> bool {
     (VDSO_START..VDSO_START + PAGE_BYTES).contains(&address)

@@ -32,6 +32,16 @@ fn scan_code(code: &[u8]) -> impl Iterator<Item = &'static str> {
         Mnemonic::Rdpru => Some("rdpru"),
         Mnemonic::Lsl => Some("lsl"),
         Mnemonic::Xbegin => Some("xbegin"),
+        Mnemonic::Rdpmc => Some("rdpmc"),
+        Mnemonic::Sgdt => Some("sgdt"),
+        Mnemonic::Sidt => Some("sidt"),
+        Mnemonic::Smsw => Some("smsw"),
+        Mnemonic::Wrpkru => Some("wrpkru"),
+        Mnemonic::Ldtilecfg => Some("ldtilecfg"),
+        Mnemonic::Tpause => Some("tpause"),
+        Mnemonic::Umwait => Some("umwait"),
+        Mnemonic::Xsavec | Mnemonic::Xsavec64 => Some("xsavec"),
+        Mnemonic::Xsaveopt | Mnemonic::Xsaveopt64 => Some("xsaveopt"),
         _ => None,
     })
 }
@@ -47,5 +57,24 @@ mod tests {
         let code = [&mov_eax_with_rdseed_bytes[..], &rdrand_eax].concat();
         assert_eq!(scan_code(&code).collect::<Vec<_>>(), ["rdrand"]);
         assert!(find_untrappable_instructions(&code).is_empty());
+    }
+
+    #[test]
+    fn finds_instructions_that_read_or_keep_state_of_the_host() {
+        let cases: [(&str, &[u8]); _] = [
+            ("rdpmc", &[0x0f, 0x33]),
+            ("sgdt", &[0x0f, 0x01, 0x00]),
+            ("sidt", &[0x0f, 0x01, 0x08]),
+            ("smsw", &[0x0f, 0x01, 0xe0]),
+            ("wrpkru", &[0x0f, 0x01, 0xef]),
+            ("ldtilecfg", &[0xc4, 0xe2, 0x78, 0x49, 0x00]),
+            ("tpause", &[0x66, 0x0f, 0xae, 0xf1]),
+            ("umwait", &[0xf2, 0x0f, 0xae, 0xf1]),
+            ("xsavec", &[0x48, 0x0f, 0xc7, 0x20]),
+            ("xsaveopt", &[0x0f, 0xae, 0x30]),
+        ];
+        for (name, code) in cases {
+            assert_eq!(scan_code(code).collect::<Vec<_>>(), [name]);
+        }
     }
 }
