@@ -384,6 +384,7 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         end: None,
         further_followers: Vec::new(),
         undecided_count: 0,
+        is_unverified: false,
     };
     (record, status)
 }

@@ -95,6 +95,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         end: None,
         further_followers: Vec::new(),
         undecided_count: 0,
+        is_unverified: false,
     }
 }
 

@@ -233,6 +233,7 @@ impl Replica {
                 end: None,
                 further_followers: Vec::new(),
                 undecided_count: 0,
+                is_unverified: false,
             };
             (Box::new(record), configuration.revision)
         });

@@ -513,6 +513,7 @@ impl Replica {
             end: None,
             further_followers: Vec::new(),
             undecided_count: 0,
+            is_unverified: false,
         }));
     }
 

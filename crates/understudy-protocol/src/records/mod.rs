@@ -2,6 +2,7 @@
 
 mod cpu_load;
 mod positional;
+mod restoration;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -66,6 +67,9 @@ pub trait StoredRecord: Serialize + DeserializeOwned {
     fn get_shard_index(&self) -> u8 {
         0
     }
+
+    /// Notes that the record was written before the latest data loss of its shard.
+    fn mark_unverified(&mut self) {}
 
     /// Returns the stored form.
     fn encode_record(&self) -> Vec<u8> {
@@ -322,6 +326,10 @@ pub struct MatchRecord {
     /// The number of drift votes in which no two members had the same result.
     #[serde(default)]
     pub undecided_count: u32,
+    /// Whether the arbiter has lost data since the match was last known to have this configuration.
+    /// The match may then have other members, or be over. No claim replaces such a record.
+    #[serde(default)]
+    pub is_unverified: bool,
 }
 
 fn deserialize_further_followers<'de, D: serde::Deserializer<'de>>(
@@ -367,7 +375,7 @@ impl MatchRecord {
     /// Returns the lowest format version whose readers interpret the record correctly. A reader of
     /// version 1 records a loss once `primary` and `backup` are gone, and drops the fields after `end`.
     fn get_format_version(&self) -> u32 {
-        match self.further_followers.is_empty() && !self.is_undecided() {
+        match self.further_followers.is_empty() && !self.is_undecided() && !self.is_unverified {
             true => RECORD_FORMAT_VERSION,
             false => QUORUM_RECORD_FORMAT_VERSION,
         }
@@ -394,6 +402,11 @@ impl StoredRecord for MatchRecord {
 
     fn get_shard_index(&self) -> u8 {
         self.descriptor.arbiter_shard
+    }
+
+    /// An end is final, so no lost write can have outdated it.
+    fn mark_unverified(&mut self) {
+        self.is_unverified = self.end.is_none();
     }
 
     fn encode_record(&self) -> Vec<u8> {

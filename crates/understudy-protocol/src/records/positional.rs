@@ -65,6 +65,7 @@ impl Serialize for Positional<'_, MatchRecord> {
             end,
             further_followers,
             undecided_count,
+            is_unverified,
         } = self.0;
         let is_extended = self.0.get_format_version() != RECORD_FORMAT_VERSION;
         let mut array = serializer.serialize_seq(None)?;
@@ -79,6 +80,9 @@ impl Serialize for Positional<'_, MatchRecord> {
         if is_extended {
             array.serialize_element(&Positional(further_followers))?;
             array.serialize_element(undecided_count)?;
+        }
+        if *is_unverified {
+            array.serialize_element(is_unverified)?;
         }
         array.end()
     }

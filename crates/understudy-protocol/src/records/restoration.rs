@@ -1,0 +1,90 @@
+//! The order of the records that compete for a name after the arbiter has lost data.
+
+use super::MatchRecord;
+
+impl MatchRecord {
+    /// Returns whether the record has no end, and claims may replace it.
+    pub fn is_active(&self) -> bool {
+        self.end.is_none() && !self.is_unverified
+    }
+
+    /// Returns whether a restoration of this record replaces `stored`, which has the same name.
+    ///
+    /// Only a primary that has shown its epoch to be the latest restores an active record. Any member
+    /// may restore an unverified one, and anybody an end that was once stored.
+    pub fn supersedes_record(&self, stored: &Self) -> bool {
+        // An end has the epoch after the last one that its writer knew. A member in that epoch refutes it.
+        let get_rank = |record: &Self| (record.epoch, record.end.is_none(), record.is_active());
+        if self.descriptor.id == stored.descriptor.id {
+            get_rank(self) > get_rank(stored)
+        } else if self.is_active() && stored.is_unverified {
+            true
+        } else {
+            !stored.is_active() && self.descriptor.created_at > stored.descriptor.created_at
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{Epoch, MatchId};
+    use crate::records::{MatchEnd, MatchOutcome, StoredRecord};
+    use crate::time::WallTime;
+
+    const RECORD: &[u8] = br#"{"version":1,"value":[
+        [1,"duel",[["udp",7000]],{},"ab",2,true,false,3],2,
+        [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","10.0.0.2:1","10.0.0.2:2"]],
+        "drift",0,0,null]}"#;
+
+    #[derive(Debug, Clone, Copy, PartialEq)]
+    enum State {
+        Active,
+        Unverified,
+        Ended,
+    }
+    use State::{Active, Ended, Unverified};
+
+    /// A higher `id` is a later match.
+    fn create_record((id, epoch, state): (u64, u64, State)) -> MatchRecord {
+        let mut record = MatchRecord::decode_record(RECORD).unwrap();
+        (record.descriptor.id, record.descriptor.created_at) = (MatchId(id), WallTime(id));
+        record.epoch = Epoch(epoch);
+        record.end = (state == Ended).then(|| MatchEnd::new(MatchOutcome::Lost, WallTime(0)));
+        record.is_unverified = state == Unverified;
+        record
+    }
+
+    #[test]
+    fn orders_records_of_one_match_by_epoch_and_of_two_by_creation_time() {
+        let winners_and_losers = [
+            ((1, 3, Active), (1, 2, Active)),
+            ((1, 3, Active), (1, 3, Unverified)),
+            ((1, 4, Unverified), (1, 3, Active)),
+            ((1, 3, Active), (1, 3, Ended)),
+            ((1, 3, Active), (2, 1, Unverified)),
+            ((2, 1, Active), (1, 9, Ended)),
+            ((1, 3, Unverified), (1, 2, Unverified)),
+            ((1, 3, Unverified), (1, 3, Ended)),
+            ((2, 1, Unverified), (1, 9, Unverified)),
+            ((1, 4, Ended), (1, 3, Active)),
+            ((1, 4, Ended), (1, 3, Unverified)),
+        ];
+        for pair @ (winner, loser) in winners_and_losers {
+            let (winner, loser) = (create_record(winner), create_record(loser));
+            assert!(winner.supersedes_record(&loser), "{pair:?}");
+            assert!(!loser.supersedes_record(&winner), "{pair:?}");
+            assert!(!winner.supersedes_record(&winner), "{pair:?}");
+        }
+        let [earlier, later] = [(1, 1, Active), (2, 1, Active)].map(create_record);
+        assert!(!earlier.supersedes_record(&later) && !later.supersedes_record(&earlier));
+    }
+
+    #[test]
+    fn stores_the_unverified_mark_in_a_version_that_earlier_releases_refuse() {
+        let record = create_record((1, 1, Unverified));
+        let bytes = record.encode_record();
+        assert!(bytes.starts_with(br#"{"version":3,"#));
+        assert_eq!(MatchRecord::decode_record(&bytes).unwrap(), record);
+    }
+}
