@@ -2,6 +2,7 @@
 //! drive the same code.
 
 pub mod authority;
+mod byte_queue;
 pub mod clock;
 pub mod detector;
 pub mod digest;

@@ -21,7 +21,6 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 use super::artifacts::HeldArtifacts;
-use super::byte_queue::ByteQueue;
 use super::console_quota::ConsoleQuota;
 use super::ending::DeliveryTimes;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
@@ -29,6 +28,7 @@ use super::memory_comparison::MemoryScan;
 use super::outbound_metadata::OutboundMetadata;
 use super::signals::{SignalCommand, SignalHistory};
 use super::timeouts::{BLOCKED_STEP_TIMEOUT, MAX_BLOCKED_ALLOWANCE};
+use crate::byte_queue::ByteQueue;
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};
 

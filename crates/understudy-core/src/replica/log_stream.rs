@@ -8,8 +8,8 @@ use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::peer::MAX_LOG_FRAGMENT_BYTES;
 use understudy_protocol::time::HostTime;
 
-use super::byte_queue::ByteQueue;
 use super::retained_log::RetainedLog;
+use crate::byte_queue::ByteQueue;
 
 /// The bound on the log that a follower lacks or has not run: several minutes of a match with 2,000 inputs/s, and more than the
 /// largest record. A leader abandons a spare that lacks more, and pauses for a backup long before;

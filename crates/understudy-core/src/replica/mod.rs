@@ -10,7 +10,6 @@ mod advance_context;
 mod arbitration;
 mod artifacts;
 mod backlog;
-mod byte_queue;
 mod candidacy;
 mod channel;
 mod commit;

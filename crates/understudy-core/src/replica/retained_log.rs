@@ -9,7 +9,7 @@ use understudy_protocol::peer::LogPosition;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::queue::trim_queue;
 
-use super::byte_queue::ByteQueue;
+use crate::byte_queue::ByteQueue;
 use crate::digest::extend_log_digest;
 
 /// Every record that the process has been given since the start position. `Replica::trim_log` bounds it.

@@ -10,7 +10,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A contiguous queue of bytes.
 #[derive(Debug, Default)]
-pub(super) struct ByteQueue {
+pub(crate) struct ByteQueue {
     bytes: Vec<u8>,
     start: usize,
 }
