@@ -52,6 +52,7 @@ fn create_identity(name: String, record: &GatewayRecord) -> HostIdentity {
         agent,
         name,
         rack: String::new(),
+        zone: None,
         peer_address: address,
         player_address: address,
     }

@@ -18,9 +18,9 @@ pub(crate) fn choose_token_agents(
         .partition(|host| replica_addresses.contains(&host.record.identity.player_address));
     fastrand::shuffle(&mut other_hosts);
     let mut racks: BTreeSet<_> =
-        replica_hosts.iter().map(|host| host.record.identity.rack.clone()).collect();
+        replica_hosts.iter().map(|host| host.record.identity.get_rack()).collect();
     other_hosts.sort_by_cached_key(|host| {
-        host.health == PeerHealth::Failed || !racks.insert(host.record.identity.rack.clone())
+        host.health == PeerHealth::Failed || !racks.insert(host.record.identity.get_rack())
     });
     let other_addresses = other_hosts.iter().map(|host| host.record.identity.player_address);
     replica_addresses.iter().copied().chain(other_addresses).take(TOKEN_AGENT_COUNT).collect()

@@ -29,13 +29,15 @@ const ETCD_PEER_PORT: u16 = 2380;
 /// Where the files of an etcd member are installed.
 const ETCD_INSTALL_DIRECTORY: &str = "/etc/etcd/understudy";
 
-/// One machine of a fleet. Its text form is `NAME,RACK,IP[,PUBLIC_IP]`.
+/// One machine of a fleet. Its text form is `NAME,[ZONE/]RACK,IP[,PUBLIC_IP]`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct FleetHost {
     /// The name of the host.
     pub name: String,
     /// The rack of the host.
     pub rack: String,
+    /// The zone of the rack.
+    pub zone: Option<String>,
     /// The address at which agents and operators reach the host.
     pub ip: IpAddr,
     /// The address at which players reach the host, if it is not `ip`.
@@ -59,11 +61,15 @@ impl FromStr for FleetHost {
             _ => {
                 let field_count = fields.len();
                 return Err(format!(
-                    "expected NAME,RACK,IP[,PUBLIC_IP], but found {field_count} fields"
+                    "expected NAME,[ZONE/]RACK,IP[,PUBLIC_IP], but found {field_count} fields"
                 ));
             }
         };
-        Ok(Self { name: name.into(), rack: rack.into(), ip: parse_ip(ip)?, public_ip })
+        let (zone, rack) = match rack.split_once('/') {
+            Some((zone, rack)) => (Some(zone.trim().into()), rack.trim()),
+            None => (None, rack),
+        };
+        Ok(Self { name: name.into(), rack: rack.into(), zone, ip: parse_ip(ip)?, public_ip })
     }
 }
 
@@ -283,11 +289,23 @@ fn create_agent_configs(
     let kept_host = existing.hosts.iter().find(is_kept).map(|config| FleetHost {
         name: config.name.clone(),
         rack: config.rack.clone(),
+        zone: config.zone.clone(),
         ip: config.get_advertised_address(config.peer_address).ip(),
         public_ip: config.public_ip,
     });
+    let zoned_host = (options.hosts.iter().map(|host| (&host.name, &host.zone)))
+        .chain(existing.hosts.iter().map(|config| (&config.name, &config.zone)))
+        .find_map(|(name, zone)| Some((name, zone.as_ref()?)));
     let mut names = BTreeSet::new();
     let create_config = |host: &FleetHost| {
+        // Placement would take such a host for separate from all zones.
+        if let (None, Some((zoned_name, zone))) = (&host.zone, zoned_host) {
+            return Err(format!(
+                "host {} is given without a zone, but host {zoned_name} has zone {zone}; \
+                 expected NAME,ZONE/RACK,IP for every host",
+                host.name
+            ));
+        }
         if !names.insert(host.name.clone()) {
             return Err(format!("host name {} is given twice", host.name));
         }
@@ -307,6 +325,7 @@ fn create_agent_configs(
         let config = AgentConfig {
             name: host.name.clone(),
             rack: host.rack.clone(),
+            zone: host.zone.clone(),
             advertised_ip: Some(host.ip),
             public_ip: host.public_ip,
             api_address: SocketAddr::new(bound_ip, DEFAULT_API_PORT),

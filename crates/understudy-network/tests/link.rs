@@ -43,6 +43,7 @@ fn bind_host() -> (std::net::TcpListener, HostIdentity) {
         agent: SERVER_AGENT,
         name: "server".into(),
         rack: "rack".into(),
+        zone: None,
         peer_address: address,
         player_address: address,
     };

@@ -205,6 +205,9 @@ pub struct AgentConfig {
     pub name: String,
     /// The failure domain of the host. The replicas of a match are placed in different racks.
     pub rack: String,
+    /// The group of racks that can fail together, such as an availability zone. At most two replicas of
+    /// a match are placed in one zone, where the hosts allow that.
+    pub zone: Option<String>,
     /// The address at which others reach each socket that is bound to an unspecified address.
     pub advertised_ip: Option<IpAddr>,
     /// The address at which players reach `player_address`, if a 1:1 NAT translates it.
@@ -275,6 +278,7 @@ impl AgentConfig {
     pub fn validate_values(&self) -> Result<(), String> {
         validate_name("host name", &self.name)?;
         validate_name("rack name", &self.rack)?;
+        self.zone.iter().try_for_each(|zone| validate_name("zone name", zone))?;
         if let Some(ip) = self.public_ip.filter(|ip| ip.is_unspecified() || ip.is_multicast()) {
             return Err(format!(
                 "public_ip is {ip}; expected the address at which players reach this host"

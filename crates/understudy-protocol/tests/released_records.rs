@@ -87,6 +87,20 @@ fn writes_arrays_and_reads_both_forms() {
 }
 
 #[test]
+fn zone_turns_only_its_host_into_an_object_that_earlier_releases_read() {
+    let mut record = MatchRecord::decode_record(POSITIONAL_RECORD.as_bytes()).unwrap();
+    assert_eq!(record.primary.host.zone, None);
+    record.primary.host.zone = Some("east".into());
+    let bytes = record.encode_record();
+    assert_eq!(MatchRecord::decode_record(&bytes).unwrap(), record);
+    let [written, named]: [Value; 2] =
+        [&bytes[..], NAMED_RECORD.as_bytes()].map(|it| serde_json::from_slice(it).unwrap());
+    let mut expected: Value = serde_json::from_str(POSITIONAL_RECORD).unwrap();
+    expected["value"][2][1] = named["value"]["primary"]["host"].clone();
+    assert!(is_extension(&written, &expected), "{written}");
+}
+
+#[test]
 fn reads_and_writes_the_records_of_hosts() {
     assert!(assert_round_trip::<HostRecord>(HOST_RECORD).is_cordoned);
     assert_eq!(assert_round_trip::<HostLiveness>(HOST_LIVENESS).load.spare_count, 3);

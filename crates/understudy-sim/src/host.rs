@@ -182,6 +182,7 @@ impl World {
             agent: AgentId(self.random.u64(..)),
             name: format!("host-{host}"),
             rack: format!("rack-{}", host % self.scenario.cluster.rack_count),
+            zone: None,
             peer_address: get_host_address(host, PEER_PORT),
             player_address: get_host_address(host, PLAYER_PORT),
         };

@@ -307,6 +307,7 @@ fn generate_host(index: usize) -> HostRecord {
             agent: AgentId(fastrand::u64(..)),
             name: format!("game-{index}"),
             rack: format!("rack-{}", index % RACK_COUNT),
+            zone: None,
             peer_address: create_address(7401),
             player_address: create_address(7402),
         },
@@ -394,18 +395,25 @@ fn remove_failed_hosts(mut summary: MatchInfo, failed_hosts: &[HostRecord]) -> M
     for name in [&mut summary.primary, &mut summary.backup, &mut summary.spare] {
         name.take_if(|name| failed_hosts.iter().any(|host| host.identity.name == *name));
     }
+    summary.members.retain(|name| failed_hosts.iter().all(|host| host.identity.name != *name));
     match (&summary.primary, &summary.backup) {
         (Some(_), Some(_)) => summary,
-        (None, None) => MatchInfo { state: MatchState::Lost, spare: None, ..summary },
+        (None, None) => {
+            MatchInfo { state: MatchState::Lost, spare: None, members: Vec::new(), ..summary }
+        }
         _ => MatchInfo { state: MatchState::Recovering, ..summary },
     }
 }
 
 fn summarize_match((record, status): (MatchRecord, MatchStatus)) -> MatchInfo {
     MatchInfo {
-        name: record.descriptor.name,
+        name: record.descriptor.name.clone(),
         state: MatchState::Protected,
         epoch: record.epoch.0,
+        members: (record.list_members().map(|member| &member.host.name))
+            .chain(status.list_spare_hosts())
+            .cloned()
+            .collect(),
         primary: Some(record.primary.host.name),
         backup: Some(record.backup.host.name),
         spare: status.spare_host,

@@ -53,6 +53,7 @@ impl HostEntry {
         HostInfo {
             name: record.identity.name.clone(),
             rack: record.identity.rack.clone(),
+            zone: record.identity.zone.clone(),
             state: self.get_state(),
             fault: record.fault.clone().filter(|_| self.condition == AgentCondition::Live),
             agent_id: record.identity.agent.to_string(),

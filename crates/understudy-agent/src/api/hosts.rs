@@ -34,7 +34,7 @@ impl ApiState {
         let hosts = hosts.filter(|it| {
             it.health != PeerHealth::Failed && !it.record.is_draining && it.record.fault.is_none()
         });
-        hosts.map(|host| host.record.identity.rack).collect::<BTreeSet<_>>().len()
+        hosts.map(|host| host.record.identity.get_rack()).collect::<BTreeSet<_>>().len()
     }
 
     /// Describes all hosts of `table`, with the more recent loads that heartbeats carry.

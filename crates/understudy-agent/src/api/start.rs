@@ -245,7 +245,7 @@ async fn place_match(
     let mut placement = PlacementRequest {
         purpose: Purpose::Primary,
         memory_bytes: request.memory_request_bytes,
-        avoid_racks: backup_host.iter().map(|host| host.identity.rack.clone()).collect(),
+        avoid_racks: backup_host.iter().map(|host| host.identity.get_rack()).collect(),
         exclude_agents: backup_host.iter().map(|host| host.identity.agent).collect(),
     };
     if let Some(backup_host) = &backup_host {

@@ -60,17 +60,21 @@ pub(super) fn summarize_match(
         (is_running && may_exist).then(|| member.host.name.clone())
     };
     // A primary abandons a spare on a draining host, but its status says so only later.
-    let spare = status
+    let spare_hosts = (status.into_iter())
         .filter(|status| is_running && status.epoch == record.epoch)
-        .and_then(|status| status.spare_host.clone())
-        .filter(|name| hosts.can_hold_spare(name));
+        .flat_map(|status| [&status.spare_host, &status.second_spare_host])
+        .map_while(|name| name.clone().filter(|name| hosts.can_hold_spare(name)));
+    let [primary, backup] = [&record.primary, &record.backup].map(get_host_name);
+    let further_hosts: Vec<_> =
+        record.further_followers.iter().filter_map(get_host_name).chain(spare_hosts).collect();
     MatchInfo {
         name: record.descriptor.name.clone(),
         state,
         epoch: record.epoch.0,
-        primary: get_host_name(&record.primary),
-        backup: get_host_name(&record.backup),
-        spare,
+        spare: further_hosts.first().cloned(),
+        members: primary.iter().chain(&backup).cloned().chain(further_hosts).collect(),
+        primary,
+        backup,
         drift_count: record.drift_count,
         preemption_count: record.preemption_count,
         id: record.descriptor.id.to_string(),

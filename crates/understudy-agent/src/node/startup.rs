@@ -99,6 +99,7 @@ impl Node {
             agent: AgentId(u64::from_le_bytes(generate_random_bytes())),
             name: config.name.clone(),
             rack: config.rack.clone(),
+            zone: config.zone.clone(),
             peer_address: config.get_advertised_address(peer_sockets.local_address),
             player_address: config.get_public_address(locator_socket.local_addr()?),
         };

@@ -78,6 +78,7 @@ impl Cluster {
             agent: AgentId(fastrand::u64(..)),
             name: format!("host-{index}"),
             rack: format!("rack-{index}"),
+            zone: None,
             peer_address: address,
             player_address: address,
         };

@@ -22,7 +22,7 @@ fn choose_backup(host: &Host) -> Option<HostIdentity> {
     host.membership.choose_host(&PlacementRequest {
         purpose: Purpose::Backup,
         memory_bytes: 1,
-        avoid_racks: vec![host.identity.rack.clone()],
+        avoid_racks: vec![host.identity.get_rack()],
         exclude_agents: Vec::new(),
     })
 }

@@ -63,6 +63,7 @@ fn create_identity() -> HostIdentity {
         agent: AgentId(fastrand::u64(..)),
         name: format!("host{}", fastrand::u32(..400)),
         rack: format!("rack{}", fastrand::u32(..20)),
+        zone: None,
         peer_address: ([192, 0, 2, 1], 7400).into(),
         player_address: ([192, 0, 2, 1], 7401).into(),
     }

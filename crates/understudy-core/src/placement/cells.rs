@@ -29,9 +29,9 @@ fn get_cell_count(host_count: usize) -> usize {
 /// Returns the cell index of each of `hosts`. The result does not depend on their order.
 pub fn assign_cells(hosts: &[&HostIdentity]) -> Vec<usize> {
     let cell_count = get_cell_count(hosts.len());
-    let mut racks: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+    let mut racks: BTreeMap<_, Vec<usize>> = BTreeMap::new();
     for (index, host) in hosts.iter().enumerate() {
-        racks.entry(&host.rack).or_default().push(index);
+        racks.entry((&host.rack, &host.zone)).or_default().push(index);
     }
     let mut assignment = vec![0; hosts.len()];
     let mut cell_sizes = vec![0; cell_count];

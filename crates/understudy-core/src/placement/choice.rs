@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use twox_hash::XxHash3_64;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
+use understudy_protocol::records::{HostIdentity, Rack, ReconfigurationCause, Separation};
 use understudy_protocol::time::HostTime;
 
 use super::Placement;
@@ -12,6 +12,7 @@ use super::admission::admits_match;
 use super::cell_choice::{CellKey, CellLoad};
 use super::cpu::refuses_new_match;
 use super::cpu_admission::{CpuShortage, find_cpu_shortage};
+use super::crowding::Crowding;
 use super::host::Host;
 use super::release::retain_preferred_release;
 use super::repair_memory::{has_memory_after_rack_loss, omit_reclaimable_memory};
@@ -31,7 +32,8 @@ pub enum Purpose {
     /// The same for a migration, which uses a cordoned host if no other has room. The rack of the
     /// member that stays is in `avoid_racks`, since this host may be the one that leaves.
     MigratedBackup,
-    /// A backup that replaces one in the rack of this host. It is never in that rack, or on a cordoned host.
+    /// A backup that replaces one in the rack or the zone of this host. It is never in that rack, or on a
+    /// cordoned host, and is better separated from this host than `avoid_racks`.
     SeparatedBackup,
     /// A backup that replaces the member on the host of this agent, and takes over its slot and its memory.
     InPlaceBackup(AgentId),
@@ -96,11 +98,17 @@ pub struct PlacementRequest {
     pub purpose: Purpose,
     /// The memory that the host must have free.
     pub memory_bytes: u64,
-    /// Racks to use only if no host elsewhere has room, such as those of the members. Among them, a backup
-    /// or spare prefers the rack that is listed least often.
-    pub avoid_racks: Vec<String>,
+    /// The racks of the other copies. A backup or spare prefers a zone that is listed at most once, then
+    /// the rack that is listed least often, then the zone that is.
+    pub avoid_racks: Vec<Rack>,
     /// Agents that are never chosen, such as the other member or one that has just refused.
     pub exclude_agents: Vec<AgentId>,
+}
+
+impl PlacementRequest {
+    fn list_separations(&self, host: &Host) -> impl Iterator<Item = Separation> {
+        self.avoid_racks.iter().map(|rack| rack.get_separation(&host.record.identity))
+    }
 }
 
 impl Placement {
@@ -273,7 +281,12 @@ impl Placement {
                 && purpose.allows_host(host)
         });
         let is_planned = matches!(purpose, Purpose::FirstBackup | Purpose::MigratedBackup);
-        let is_separate = |(host, _): &(&Host, _)| !self.shares_member_rack(host, request);
+        let replaced_separation = (request.list_separations(self.get_local_host()).min())
+            .filter(|_| purpose == Purpose::SeparatedBackup)
+            .unwrap_or(Separation::SameRack);
+        let is_separate = |(host, _): &(&Host, _)| {
+            self.get_member_separation(host, request) > replaced_separation
+        };
         if matches!(purpose, Purpose::SeparatedBackup | Purpose::ThirdRackSpare)
             || (is_planned && hosts.iter().any(|it| is_separate(it) && !it.0.has_failing_link))
         {
@@ -295,41 +308,51 @@ impl Placement {
     }
 
     fn is_ideal_host(&self, host: &Host, request: &PlacementRequest) -> bool {
-        self.list_last_resorts(host, request) == [false; _]
-            && self.list_drawbacks(host, request) == (false, 0, false)
+        // With one zone, every host has the zone of the member.
+        let shares_zone = self.zone_count < 2
+            && self.get_member_separation(host, request) == Separation::SameZone;
+        let (lacks_room, crowding, is_in_local_rack) = self.list_drawbacks(host, request);
+        self.list_last_resorts(host, request)
+            == [false, false, false, false, false, shares_zone, false]
+            && !lacks_room
+            && !is_in_local_rack
+            && crowding.is_ideal(request.avoid_racks.len(), self.zone_count)
     }
 
     /// Returns the reasons to use `host` only if no other has room, most serious first.
-    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 6] {
+    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 7] {
         let must_evict =
             !host.has_room(host.get_reported_load(), request.purpose, request.memory_bytes);
+        let separation = self.get_member_separation(host, request);
         [
             host.has_failing_link,
             must_evict,
             host.is_draining(),
-            self.shares_member_rack(host, request),
+            separation == Separation::SameRack,
             host.lacks_arbiter(),
+            separation == Separation::SameZone,
             host.is_cordoned(),
         ]
     }
 
-    /// Returns whether the choice of `host` would put both members, or a member and its `ThirdRackSpare`, in one rack.
-    fn shares_member_rack(&self, host: &Host, request: &PlacementRequest) -> bool {
+    /// Returns the separation of a backup on `host` from the member that stays. For a `ThirdRackSpare`
+    /// only the racks of the members count, and for another spare nothing.
+    fn get_member_separation(&self, host: &Host, request: &PlacementRequest) -> Separation {
+        let separation = || request.list_separations(host).min().unwrap_or(Separation::Separate);
         match request.purpose {
-            Purpose::Spare | Purpose::SecondSpare => false,
-            Purpose::MigratedBackup | Purpose::ThirdRackSpare => {
-                request.avoid_racks.contains(&host.record.identity.rack)
-            }
-            _ => host.rack_key == self.get_local_host().rack_key,
+            Purpose::MigratedBackup => separation(),
+            Purpose::ThirdRackSpare if separation() == Separation::SameRack => Separation::SameRack,
+            Purpose::Spare | Purpose::SecondSpare | Purpose::ThirdRackSpare => Separation::Separate,
+            _ => host.get_separation(self.get_local_host()),
         }
     }
 
     /// Returns the lesser reasons to prefer even a host outside the cell, most serious first. A repair
     /// must not wait for abandoned choices to expire, so they never exclude a host.
-    fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> (bool, usize, bool) {
+    fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> (bool, Crowding, bool) {
         (
             !host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes),
-            request.avoid_racks.iter().filter(|rack| **rack == host.record.identity.rack).count(),
+            Crowding::new(request.list_separations(host)),
             host.rack_key == self.get_local_host().rack_key,
         )
     }
@@ -385,8 +408,8 @@ impl Placement {
         let ignores_avoidance = self.is_avoidance_general(now);
         select_best_tier(candidates.map(|&(host, _)| host), |host| {
             let is_avoided = host.is_avoided(now) && !ignores_avoidance;
-            let is_rack_avoided = request.avoid_racks.contains(&host.record.identity.rack);
-            (!host.is_connected(), is_rack_avoided, host.lacks_cpu(), is_avoided)
+            let crowding = Crowding::new(request.list_separations(host));
+            (!host.is_connected(), crowding, host.lacks_cpu(), is_avoided)
         })
     }
 }

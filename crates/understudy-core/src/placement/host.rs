@@ -7,7 +7,7 @@ use std::time::Duration;
 use twox_hash::XxHash3_64;
 use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{HostLoad, HostRecord};
+use understudy_protocol::records::{HostLoad, HostRecord, Separation};
 use understudy_protocol::time::HostTime;
 
 use super::cell_choice::CellKey;
@@ -46,7 +46,7 @@ struct Choice {
 #[derive(Debug)]
 pub(super) struct Host {
     pub(super) record: Arc<HostRecord>,
-    /// Hashes of the rack and the compatibility class, which group a fleet faster than the names.
+    /// Hashes of the rack with its zone and of the compatibility class, which group a fleet faster than the names.
     pub(super) rack_key: u64,
     pub(super) class_key: u64,
     /// The cell within the class. A dead host may have none.
@@ -120,8 +120,10 @@ pub(super) fn count_processes(load: HostLoad) -> u64 {
 
 impl Host {
     pub(super) fn new(record: Arc<HostRecord>, avoided_until: HostTime) -> Self {
+        let zone_key =
+            (record.identity.zone.as_ref()).map_or(0, |it| XxHash3_64::oneshot(it.as_bytes()));
         Self {
-            rack_key: XxHash3_64::oneshot(record.identity.rack.as_bytes()),
+            rack_key: XxHash3_64::oneshot_with_seed(zone_key, record.identity.rack.as_bytes()),
             class_key: XxHash3_64::oneshot(record.compatibility_class.as_bytes()),
             record,
             cell_index: None,
@@ -240,6 +242,10 @@ impl Host {
 
     pub(super) fn get_agent(&self) -> AgentId {
         self.record.identity.agent
+    }
+
+    pub(super) fn get_separation(&self, other: &Self) -> Separation {
+        self.record.identity.get_separation(&other.record.identity)
     }
 
     pub(super) fn has_liveness(&self) -> bool {

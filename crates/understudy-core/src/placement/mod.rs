@@ -12,6 +12,7 @@ mod cpu;
 mod cpu_admission;
 mod cpu_meter;
 mod cpu_moves;
+mod crowding;
 mod host;
 mod imbalance;
 mod rebalance;
@@ -85,6 +86,8 @@ pub struct Placement {
     hosts: BTreeMap<AgentId, Host>,
     partners: Vec<AgentId>,
     are_partners_outdated: bool,
+    /// The number of zones that the hosts of this compatibility class declare.
+    zone_count: usize,
     /// The time of the latest scan of the liveness records.
     scanned_at: HostTime,
     /// Whether that scan suggests a mass failure or an isolation that no earlier scan confirms.
@@ -114,6 +117,7 @@ impl Placement {
             hosts: BTreeMap::from([(local_agent, Host::new(local_record, HostTime::default()))]),
             partners: Vec::new(),
             are_partners_outdated: false,
+            zone_count: 0,
             scanned_at: now,
             needs_confirmation_scan: false,
             cell_chooser: CellChooser::default(),
@@ -252,6 +256,8 @@ impl Placement {
                 host.cell_index = Some(cell_index);
             }
         }
+        let zones = self.list_compatible_hosts().flat_map(|host| &host.record.identity.zone);
+        self.zone_count = zones.collect::<BTreeSet<_>>().len();
         let local_cell = self.get_local_host().get_cell_key();
         self.partners.clear();
         for (&agent, host) in &mut self.hosts {

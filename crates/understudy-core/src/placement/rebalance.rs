@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::Separation;
 use understudy_protocol::time::HostTime;
 
 use super::cpu::is_saturated;
 use super::cpu_meter::ReplicaCpu;
 use super::cpu_moves::Relief;
+use super::crowding::Crowding;
 use super::host::Host;
 use super::imbalance::{CorrectionDelay, LoadMetric, LoadShift};
 use super::{Placement, Purpose};
@@ -100,12 +102,23 @@ impl Move<'_> {
         self.spare.is_some_and(|spare| spare.get_agent() == self.target.get_agent())
     }
 
-    /// Returns whether the target has room, and the match ends in at least as many racks as before.
+    /// Returns whether the target has room, the members stay as separate as they are, and the match ends
+    /// in at least as many racks and zones as before.
     fn is_possible(&self) -> bool {
+        let members = [self.local, self.peer];
+        let compute_crowding =
+            |third: &Host| Crowding::new(members.map(|it| it.get_separation(third)));
         let count_racks = |third: Option<&Host>| {
-            let hosts = [self.local, self.peer].into_iter().chain(third);
-            hosts.map(|host| host.rack_key).collect::<BTreeSet<_>>().len()
+            members
+                .into_iter()
+                .chain(third)
+                .map(|host| host.rack_key)
+                .collect::<BTreeSet<_>>()
+                .len()
         };
+        let separation = self.local.get_separation(self.peer);
+        let keeps_zones = separation != Separation::Separate
+            || self.spare.is_none_or(|it| compute_crowding(self.target) <= compute_crowding(it));
         let memory_bytes = if self.is_role_change() { 0 } else { self.member.memory_bytes };
         self.target.get_agent() != self.peer.get_agent()
             && self.target.has_room(
@@ -113,7 +126,9 @@ impl Move<'_> {
                 Purpose::MigratedBackup,
                 memory_bytes,
             )
+            && self.target.get_separation(self.peer) >= separation
             && count_racks(Some(self.target)) >= count_racks(self.spare)
+            && keeps_zones
     }
 
     fn list_shifts(&self) -> impl Iterator<Item = LoadShift> {
@@ -261,8 +276,7 @@ impl Placement {
             let (peer, name) = (self.hosts.get(&member.peer)?, member.spare_host.as_ref()?);
             let target = *targets.iter().find(|host| host.record.identity.name == *name)?;
             let candidate = Move { member_index, member, local, peer, spare: Some(target), target };
-            let keeps_racks = target.rack_key != peer.rack_key || local.rack_key == peer.rack_key;
-            (keeps_racks && peer.is_connected() && candidate.is_possible()).then_some(candidate)
+            (peer.is_connected() && candidate.is_possible()).then_some(candidate)
         });
         let movable_bytes =
             moves.clone().map(|it| it.member.memory_bytes).fold(0, u64::saturating_add);

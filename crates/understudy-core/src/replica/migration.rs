@@ -1,9 +1,11 @@
 //! Planned moves. The primary first gets a replaying spare on the destination and verifies its memory,
 //! while the match plays. The move itself is then a change of roles.
 
+use std::cmp::Reverse;
+
 use understudy_protocol::ids::{AgentId, Step};
 use understudy_protocol::peer::TransferCost;
-use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
+use understudy_protocol::records::{HostIdentity, ReconfigurationCause, Separation};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
@@ -11,7 +13,7 @@ use super::advance_context::AdvanceContext;
 use super::drift_vote::SpareDispute;
 use super::environment::Environment;
 use super::memory_comparison::MemoryComparison;
-use super::rack_preference::is_separate_host;
+use super::rack_preference::get_lasting_separation;
 use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{RACK_SEARCH_INTERVAL, SPARE_REPLACEMENT_DELAY};
@@ -35,7 +37,7 @@ enum MoveReason {
     MemoryDrift,
     /// The backup has the damage of the primary, and the spare on the host of this agent is intact.
     CopiedDamage(AgentId),
-    /// The backup is in the rack of the primary.
+    /// The backup is in the rack or the zone of the primary.
     SharedRack,
     /// The host of the backup cannot reach the arbiter, so the backup could not take over.
     IsolatedBackup,
@@ -115,10 +117,11 @@ impl Replica {
             .find(|spare| spare.host.agent == agent && spare.is_replaying() && spare.is_available())
     }
 
-    /// Returns whether the backup of this primary is in its rack, although no command has put it there.
-    pub(super) fn should_separate_racks(&self) -> bool {
-        matches!(&self.role, RoleState::Primary(state)
-            if !state.is_backup_host_named && state.backup.member.host.rack == self.identity.host.rack)
+    /// Returns the separation of this primary from its backup, unless a command has named the host of that.
+    pub(super) fn get_unnamed_backup_separation(&self) -> Option<Separation> {
+        let RoleState::Primary(state) = &self.role else { return None };
+        let separation = state.backup.member.host.get_separation(&self.identity.host);
+        (!state.is_backup_host_named).then_some(separation)
     }
 
     /// Returns whether `host` cannot reach the arbiter shard of this match, although others can.
@@ -151,7 +154,7 @@ impl Replica {
         let has_successor = self.spares.spares.iter().any(|spare| {
             spare.is_responsive()
                 && !is_isolated(spare)
-                && !request.avoid_racks.contains(&spare.host.rack)
+                && !hosts.iter().any(|host| host.shares_rack(&spare.host))
         });
         self.spares.spares[index].is_temporary = has_successor
             || (context.environment.choose_host(&request))
@@ -167,25 +170,26 @@ impl Replica {
         let [is_primary_isolated, is_backup_isolated] = [&self.identity, &state.backup.member]
             .map(|member| is_running && self.is_host_isolated(context.environment, &member.host));
         let needs_hand_over = is_primary_isolated && !is_backup_isolated;
-        let next_move = if is_running
-            && let Some(SpareDispute::Confirmed(agent)) = self.find_spare_dispute()
-        {
-            Some((MoveReason::CopiedDamage(agent), None))
-        } else if !needs_hand_over
-            && let Some(request) = state.backup.get_replacement_request(context)
-        {
-            Some((MoveReason::Request(Role::Backup), request.target_host.as_deref()))
-        } else if is_running && self.should_replace_drifted_backup(context.now) {
-            Some((MoveReason::MemoryDrift, None))
-        } else if is_backup_isolated && !is_primary_isolated {
-            Some((MoveReason::IsolatedBackup, None))
-        } else if let Some(request) = &self.migration_request {
-            Some((MoveReason::Request(Role::Primary), request.target_host.as_deref()))
-        } else if needs_hand_over {
-            Some((MoveReason::IsolatedPrimary, None))
-        } else {
-            (is_running && self.should_separate_racks()).then_some((MoveReason::SharedRack, None))
-        };
+        let next_move =
+            if is_running && let Some(SpareDispute::Confirmed(agent)) = self.find_spare_dispute() {
+                Some((MoveReason::CopiedDamage(agent), None))
+            } else if !needs_hand_over
+                && let Some(request) = state.backup.get_replacement_request(context)
+            {
+                Some((MoveReason::Request(Role::Backup), request.target_host.as_deref()))
+            } else if is_running && self.should_replace_drifted_backup(context.now) {
+                Some((MoveReason::MemoryDrift, None))
+            } else if is_backup_isolated && !is_primary_isolated {
+                Some((MoveReason::IsolatedBackup, None))
+            } else if let Some(request) = &self.migration_request {
+                Some((MoveReason::Request(Role::Primary), request.target_host.as_deref()))
+            } else if needs_hand_over {
+                Some((MoveReason::IsolatedPrimary, None))
+            } else {
+                (self.get_unnamed_backup_separation())
+                    .filter(|separation| is_running && *separation < Separation::Separate)
+                    .map(|_| (MoveReason::SharedRack, None))
+            };
         if next_move != self.migration_plan.as_ref().map(|it| (it.reason, it.named_host.as_deref()))
         {
             self.migration_plan = next_move.map(|(reason, name)| MigrationPlan {
@@ -245,24 +249,24 @@ impl Replica {
         // The hand-over that follows needs the host that it names.
         let is_reserved = (self.migration_request.as_ref())
             .is_some_and(|request| request.target_host.as_ref() == Some(&host.name));
-        let is_in_own_rack = |host: &HostIdentity| host.rack == self.identity.host.rack;
+        let own_host = &self.identity.host;
+        let separation = self.get_peer().map(|backup| backup.host.get_separation(own_host));
         let suits_reason = match reason {
             MoveReason::Request(_) => self.get_peer().is_some_and(|it| it.host.name != host.name),
             MoveReason::MemoryDrift => !is_reserved,
             // No other host can get that memory, so even a draining one must serve.
             MoveReason::CopiedDamage(_) => return true,
-            MoveReason::SharedRack => !is_in_own_rack(host),
+            MoveReason::SharedRack => Some(host.get_separation(own_host)) > separation,
             MoveReason::IsolatedBackup => {
                 !is_reserved
                     && !self.is_host_isolated(context.environment, host)
-                    && (!is_in_own_rack(host)
-                        || self.get_peer().is_some_and(|it| is_in_own_rack(&it.host)))
+                    && Some(host.get_separation(own_host)) >= separation
             }
             MoveReason::IsolatedPrimary => {
                 !self.is_host_isolated(context.environment, host)
                     && self.get_peer().is_some_and(|backup| {
                         backup.host.name != host.name
-                            && (backup.host.rack != host.rack || is_in_own_rack(&backup.host))
+                            && Some(host.get_separation(&backup.host)) >= separation
                     })
             }
         };
@@ -274,16 +278,18 @@ impl Replica {
             && !self.spares.is_excluded(context.now, host.agent)
     }
 
-    /// Returns a host in another rack, or any host for an isolated backup in this rack. It is that of
-    /// a spare if possible, which needs no copy.
+    /// Returns a host that is better separated than the backup, or as well for an isolated backup. It is
+    /// that of a spare if possible, which needs no copy.
     fn choose_separate_host<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
         plan: &mut MigrationPlan,
     ) -> Option<HostIdentity> {
-        let spare = self.spares.spares.iter().find(|spare| {
-            spare.is_responsive() && self.is_migration_target(context, plan.reason, &spare.host)
-        });
+        let spare = (self.spares.spares.iter())
+            .filter(|it| {
+                it.is_responsive() && self.is_migration_target(context, plan.reason, &it.host)
+            })
+            .min_by_key(|spare| Reverse(spare.host.get_separation(&self.identity.host)));
         // Without a spare, the search for one prefers another rack anyway.
         if spare.is_some()
             || !self.spares.spares.iter().any(Spare::is_available)
@@ -292,19 +298,18 @@ impl Replica {
             return spare.map(|spare| spare.host.clone());
         }
         plan.next_choice_at = context.now + RACK_SEARCH_INTERVAL.mul_f32(0.5 + self.random.f32());
-        let own_host = &self.identity.host;
-        let request = if plan.reason == MoveReason::IsolatedBackup
-            && self.get_peer()?.host.rack == own_host.rack
-        {
-            self.create_placement_request(context.now, Purpose::MigratedBackup, &[own_host])
-        } else {
-            self.create_placement_request(context.now, Purpose::SeparatedBackup, &[])
+        let (own_host, backup_host) = (&self.identity.host, &self.get_peer()?.host);
+        let (purpose, avoided_hosts): (_, &[_]) = match plan.reason {
+            MoveReason::SharedRack => (Purpose::SeparatedBackup, &[backup_host]),
+            _ if backup_host.shares_rack(own_host) => (Purpose::MigratedBackup, &[own_host]),
+            _ => (Purpose::SeparatedBackup, &[]),
         };
+        let request = self.create_placement_request(context.now, purpose, avoided_hosts);
         context.environment.choose_host(&request)
     }
 
     /// Returns the named host, or else that of the spare, unless that should take no member or only
-    /// another host keeps the members in separate racks.
+    /// another host keeps the members in separate racks or zones.
     fn choose_migration_target<E: Environment>(
         &self,
         context: &mut AdvanceContext<'_, E>,
@@ -326,12 +331,18 @@ impl Replica {
             _ => &self.identity.host,
         };
         // Placement skips the hosts of all spares, so each of them is considered here.
-        let (separate_hosts, other_hosts): (Vec<_>, Vec<_>) =
+        let spare_hosts: Vec<_> =
             (self.spares.find_best_spare().into_iter().chain(&self.spares.spares))
                 .map(|spare| &spare.host)
                 .chain(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
                 .filter(|host| self.is_migration_target(context, plan.reason, host))
-                .partition(|host| is_separate_host(&*context.environment, survivor, host));
+                .map(|host| (get_lasting_separation(&*context.environment, survivor, host), host))
+                .collect();
+        let [separate_hosts, same_zone_hosts, other_hosts] =
+            [Separation::Separate, Separation::SameZone, Separation::SameRack].map(|expected| {
+                let hosts = spare_hosts.iter().filter(|(separation, _)| *separation == expected);
+                hosts.map(|(_, host)| *host).collect::<Vec<_>>()
+            });
         if let Some(host) = choose_promoted_host(context.environment, &separate_hosts) {
             return Some(host);
         }
@@ -342,17 +353,17 @@ impl Replica {
             return Some(host);
         }
         // The member that has just been replaced may be about to offer itself.
-        if separate_hosts.is_empty()
-            && other_hosts.is_empty()
-            && context.now < self.provisioning.next_attempt_at
-        {
+        if spare_hosts.is_empty() && context.now < self.provisioning.next_attempt_at {
             return None;
         }
         let purpose = Purpose::for_backup(ReconfigurationCause::Migration);
         let request = self.create_placement_request(context.now, purpose, &[survivor]);
         match context.environment.choose_host(&request) {
-            Some(host) if host.rack != survivor.rack => Some(host),
+            Some(host) if host.get_separation(survivor) == Separation::Separate => Some(host),
             host => (separate_hosts.first().copied().cloned())
+                .or_else(|| choose_promoted_host(context.environment, &same_zone_hosts))
+                .or_else(|| host.clone().filter(|host| !host.shares_rack(survivor)))
+                .or_else(|| same_zone_hosts.first().copied().cloned())
                 .or_else(|| choose_promoted_host(context.environment, &other_hosts))
                 .or(host)
                 .or_else(|| other_hosts.first().copied().cloned()),

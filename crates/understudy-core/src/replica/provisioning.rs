@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, ReplicaId, Step};
 use understudy_protocol::peer::{Offer, PeerBody, SpareLocation, TransferCost};
-use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
+use understudy_protocol::records::{HostIdentity, ReconfigurationCause, Separation};
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
@@ -20,7 +20,7 @@ use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
 use super::memory_comparison::SLICE_BYTES;
 use super::migration::MigrationPlan;
-use super::rack_preference::{RackPreference, Readiness, is_separate_host};
+use super::rack_preference::{RackPreference, Readiness, get_lasting_separation};
 use super::reconfiguration::Stage;
 use super::role::RoleState;
 use super::spare::{Holding, Spare};
@@ -110,9 +110,8 @@ impl Replica {
         PlacementRequest {
             purpose,
             memory_bytes: self.descriptor.memory_request_bytes,
-            avoid_racks: (avoided_hosts.iter().map(|host| &host.rack))
+            avoid_racks: (avoided_hosts.iter().map(|host| host.get_rack()))
                 .chain(self.list_failing_racks(purpose))
-                .cloned()
                 .collect(),
             exclude_agents: (used_hosts.map(|host| host.agent))
                 .chain(self.spares.list_excluded_hosts(now))
@@ -130,8 +129,8 @@ impl Replica {
     }
 
     fn is_in_third_rack(&self, host: &HostIdentity) -> bool {
-        host.rack != self.identity.host.rack
-            && self.get_peer().is_none_or(|peer| peer.host.rack != host.rack)
+        !host.shares_rack(&self.identity.host)
+            && self.get_peer().is_none_or(|peer| !peer.host.shares_rack(host))
     }
 
     /// Accepts or refuses the offer of a replica that has returned, or has lost its leader.
@@ -203,11 +202,12 @@ impl Replica {
         context: &mut AdvanceContext<'_, E>,
         host: &HostIdentity,
     ) -> bool {
-        let separates_racks = self.should_separate_racks() && self.is_in_third_rack(host);
+        let separates_racks = self.get_unnamed_backup_separation() == Some(Separation::SameRack)
+            && self.is_in_third_rack(host);
         let is_lasting = |spare: &Spare| {
             spare.is_available()
                 && !context.environment.is_draining(spare.host.agent)
-                && !(separates_racks && spare.host.rack == self.identity.host.rack)
+                && !(separates_racks && spare.host.shares_rack(&self.identity.host))
         };
         let lasting_count = self.spares.spares.iter().filter(|spare| is_lasting(spare)).count();
         self.is_allowed_spare_host(context.environment, host)
@@ -247,7 +247,8 @@ impl Replica {
         }
         // The replaced member offers itself once it has retired, but its pages outlast that replica.
         let host = &peer.member.host;
-        let is_in_third_rack = ![&self.identity.host.rack, &backup_host.rack].contains(&&host.rack);
+        let is_in_third_rack =
+            !host.shares_rack(&self.identity.host) && !host.shares_rack(backup_host);
         if !peer.is_gone && (is_in_third_rack || (keeps_two && host.name != backup_host.name)) {
             self.spares.add_pages(host, true).is_second = !is_in_third_rack;
         }
@@ -532,7 +533,7 @@ impl Replica {
         }
         let spare = self.list_candidates().max_by_key(|spare| {
             (
-                is_separate_host(environment, &self.identity.host, &spare.host),
+                get_lasting_separation(environment, &self.identity.host, &spare.host),
                 spare.get_snapshot_step(),
             )
         })?;
@@ -664,9 +665,11 @@ impl Replica {
                     && !self.spares.is_excluded(context.now, host.agent)
             });
         }
-        // A copy that has just begun is no reason to put both members in one rack.
+        // A copy that has just begun is no reason to put both members in one rack or zone.
+        let get_separation = |host: &HostIdentity| host.get_separation(own_host);
         let is_preferred = |host: &HostIdentity| {
-            host.rack != own_host.rack || self.spares.find_pages(Spare::has_most_pages).is_some()
+            get_separation(host) == Separation::Separate
+                || self.spares.find_pages(Spare::has_most_pages).is_some()
         };
         if pages_host.as_ref().is_some_and(is_preferred) {
             return pages_host;
@@ -681,7 +684,7 @@ impl Replica {
         // The host of the other member is the last resort.
         let target = match self
             .get_peer()
-            .filter(|_| target.as_ref().is_none_or(|it| it.rack == own_host.rack))
+            .filter(|_| target.as_ref().is_none_or(|it| it.shares_rack(own_host)))
         {
             Some(peer) if !self.spares.is_excluded(context.now, peer.host.agent) => {
                 request.exclude_agents.retain(|agent| *agent != peer.host.agent);
@@ -690,7 +693,9 @@ impl Replica {
             }
             _ => target,
         };
-        target.filter(|host| pages_host.is_none() || host.rack != own_host.rack).or(pages_host)
+        target
+            .filter(|host| Some(get_separation(host)) > pages_host.as_ref().map(get_separation))
+            .or(pages_host)
     }
 
     /// Returns the host of the other member, if it has the memory for the successor of that member.
@@ -713,15 +718,16 @@ impl Replica {
         let published = &self.provisioning.published_spare;
         let transfer_host = self.provisioning.transfer.as_ref().map(|it| &it.target.host);
         // The backup learns of only one host with pages, and a takeover copies to it.
-        let backup_rack = &state.backup.member.host.rack;
+        let get_separation = |spare: &Spare| spare.host.get_separation(&state.backup.member.host);
         let best = self.spares.find_best_spare().map(|best| {
             let should_substitute = !best.is_replaying()
                 && !best.is_ready
-                && best.host.rack == *backup_rack
                 && self.stage.is_stable()
                 && self.migration_plan.is_none();
             let is_separate = |it: &Spare| {
-                should_substitute && it.has_most_pages() && it.host.rack != *backup_rack
+                should_substitute
+                    && it.has_most_pages()
+                    && get_separation(it) > get_separation(best)
             };
             self.spares.find_pages(is_separate).unwrap_or(best)
         });

@@ -1,9 +1,10 @@
-//! Which of several spares becomes the backup. One outside the rack of the surviving member comes
-//! first, since the failure of a rack that holds both members loses the match.
+//! Which of several spares becomes the backup. One outside the zone of the surviving member comes
+//! first, then one outside its rack, since the failure of a domain that holds both members loses the match.
 
+use std::cmp::Reverse;
 use std::task::Poll;
 
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, Separation};
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
@@ -20,13 +21,25 @@ pub(super) enum Readiness {
     Pending,
 }
 
-/// Returns whether a backup on `host` would outlast the rack of `survivor`. One on a draining host would not.
+/// Returns the separation of a backup on `host` from `survivor`. One on a draining host would outlast no failure.
+pub(super) fn get_lasting_separation(
+    environment: &impl Environment,
+    survivor: &HostIdentity,
+    host: &HostIdentity,
+) -> Separation {
+    match environment.is_draining(host.agent) {
+        true => Separation::SameRack,
+        false => host.get_separation(survivor),
+    }
+}
+
+/// Returns whether a backup on `host` would outlast the rack of `survivor`.
 pub(super) fn is_separate_host(
     environment: &impl Environment,
     survivor: &HostIdentity,
     host: &HostIdentity,
 ) -> bool {
-    host.rack != survivor.rack && !environment.is_draining(host.agent)
+    get_lasting_separation(environment, survivor, host) > Separation::SameRack
 }
 
 /// The state of one choice among the spares.
@@ -40,7 +53,7 @@ pub(super) struct RackPreference {
 
 impl RackPreference {
     /// Returns the best ready one of `spares` for a backup of `survivor`. The choice is pending while
-    /// only a pending spare would separate the members, for at most `RACK_PREFERENCE_TIMEOUT`.
+    /// a pending spare would separate the members better, for at most `RACK_PREFERENCE_TIMEOUT`.
     /// A fetch of content by that spare, or a long step, adds up to `MAX_RACK_PREFERENCE_ALLOWANCE`.
     pub fn choose_spare<'a, E: Environment>(
         &mut self,
@@ -49,28 +62,33 @@ impl RackPreference {
         spares: impl Iterator<Item = (&'a Spare, Readiness)>,
     ) -> Poll<Option<&'a Spare>> {
         let environment = &*context.environment;
-        let is_separate = |spare: &Spare| is_separate_host(environment, survivor, &spare.host);
+        let get_separation =
+            |spare: &Spare| get_lasting_separation(environment, survivor, &spare.host);
         // A primary that suspects the winner of a vote too has probably lost packets itself.
         let is_survivor_suspected = environment.get_health(survivor.agent) == PeerHealth::Suspected;
-        let (mut has_pending_spare, mut is_fetching) = (false, false);
+        let (mut pending_separation, mut is_fetching) = (Separation::SameRack, false);
         let best = spares
             .filter_map(|(spare, readiness)| {
                 let progress = spare.get_progress();
                 // A suspected host has probably failed with the rack of the other member.
                 let is_pending = readiness == Readiness::Pending
                     && spare.is_responsive()
-                    && is_separate(spare)
+                    && get_separation(spare) > Separation::SameRack
                     && (is_survivor_suspected
                         || environment.get_health(spare.host.agent) == PeerHealth::Alive);
-                has_pending_spare |= is_pending;
+                if is_pending {
+                    pending_separation = pending_separation.max(get_separation(spare));
+                }
                 is_fetching |= is_pending
                     && progress
                         .and_then(|it| it.get_acknowledgement())
                         .is_some_and(|it| it.is_fetching_content);
                 (readiness == Readiness::Ready).then_some(spare)
             })
-            .min_by_key(|spare| (!is_separate(spare), !spare.is_ready, spare.was_placed_as_second));
-        if has_pending_spare && best.is_some_and(|spare| spare.host.rack == survivor.rack) {
+            .min_by_key(|spare| {
+                (Reverse(get_separation(spare)), !spare.is_ready, spare.was_placed_as_second)
+            });
+        if best.is_some_and(|spare| spare.host.get_separation(survivor) < pending_separation) {
             let started_at = *self.started_at.get_or_insert(context.now);
             if is_fetching {
                 self.fetching_at =

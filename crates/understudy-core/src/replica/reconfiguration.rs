@@ -18,7 +18,7 @@ use super::environment::{Action, Environment};
 use super::failure::{BACKUP_LAG_EVIDENCE, LAG_EVIDENCE, ReplacementReason, TAKEOVER_EVIDENCE};
 use super::follower::FollowerProgress;
 use super::provisioning::Provisioning;
-use super::rack_preference::{RackPreference, Readiness, is_separate_host};
+use super::rack_preference::{RackPreference, Readiness, get_lasting_separation, is_separate_host};
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
 use super::timeouts::{
@@ -361,17 +361,16 @@ impl Replica {
         }
     }
 
-    /// A copy that happens to be recent enough for a repair must not displace a spare in another rack.
+    /// A copy that happens to be recent enough for a repair must not displace a spare in another rack or zone.
     fn reject_copies_in_own_rack(&mut self, environment: &impl Environment) {
         let (own_host, spares) = (&self.identity.host, &mut self.spares.spares);
-        if spares.iter().any(|spare| {
-            spare.is_responsive()
-                && spare.has_most_pages()
-                && is_separate_host(environment, own_host, &spare.host)
-        }) {
-            (spares.iter_mut().filter(|spare| spare.host.rack == own_host.rack))
-                .for_each(Spare::keep_only_pages);
-        }
+        let best_separation = (spares.iter())
+            .filter(|spare| spare.is_responsive() && spare.has_most_pages())
+            .map(|spare| get_lasting_separation(environment, own_host, &spare.host))
+            .max();
+        (spares.iter_mut())
+            .filter(|spare| Some(spare.host.get_separation(own_host)) < best_separation)
+            .for_each(Spare::keep_only_pages);
     }
 
     fn require_snapshots(&mut self, environment: &impl Environment, min_step: Option<Step>) {

@@ -166,7 +166,10 @@ impl Fleet {
         let request = PlacementRequest {
             purpose,
             memory_bytes: MATCH_MEMORY_BYTES,
-            avoid_racks: members.iter().map(|&member| self.get_rack(member).to_owned()).collect(),
+            avoid_racks: members
+                .iter()
+                .map(|&member| self.records[member].identity.get_rack())
+                .collect(),
             exclude_agents: excluded_hosts.map(|&host| AgentId(host as u64)).collect(),
         };
         let mut agent = self.placements[host].choose_host(self.now, &request)?.agent;

@@ -13,6 +13,7 @@ mod network;
 mod placement;
 mod storm;
 mod workload;
+mod zones;
 
 use std::net::SocketAddr;
 
@@ -30,6 +31,7 @@ fn create_records(host_count: usize, rack_count: usize) -> Vec<HostRecord> {
                 agent: AgentId(index as u64),
                 name: format!("host-{index}"),
                 rack: format!("rack-{}", index % rack_count),
+                zone: None,
                 peer_address: address,
                 player_address: address,
             },
@@ -44,4 +46,17 @@ fn create_records(host_count: usize, rack_count: usize) -> Vec<HostRecord> {
         }
     };
     (0..host_count).map(create_record).collect()
+}
+
+/// Puts rack `i` of the result of `create_records` in zone `i % zone_count`, unless `zone_count` is 0.
+fn declare_zones(
+    mut records: Vec<HostRecord>,
+    rack_count: usize,
+    zone_count: usize,
+) -> Vec<HostRecord> {
+    for (index, record) in records.iter_mut().enumerate() {
+        let zone_index = (index % rack_count).checked_rem(zone_count);
+        record.identity.zone = zone_index.map(|index| format!("zone-{index}"));
+    }
+    records
 }

@@ -46,6 +46,7 @@ pub fn create_host(index: u64) -> HostIdentity {
         agent: AgentId(index),
         name,
         rack,
+        zone: None,
         peer_address: address,
         player_address: address,
     }

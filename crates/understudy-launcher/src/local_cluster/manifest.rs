@@ -36,6 +36,7 @@ pub(super) struct Manifest {
     /// choose the same ports, and a new cluster could take the ports of a dead agent.
     ip: Ipv4Addr,
     rack_count: Option<usize>,
+    zone_count: Option<usize>,
     limits: HostLimits,
     pub(super) hosts: Vec<LocalHost>,
     #[serde(default)]
@@ -52,6 +53,7 @@ impl Manifest {
             etcd_endpoints: options.etcd_endpoints.clone(),
             ip: Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255)),
             rack_count: options.rack_count,
+            zone_count: options.zone_count,
             limits: HostLimits::default(),
             hosts: Vec::new(),
             gateways: Vec::new(),
@@ -85,6 +87,10 @@ impl Manifest {
         if options.rack_count.is_some_and(|count| count != rack_count) {
             return Err(format!("the cluster in this state directory has {rack_count} racks"));
         }
+        if options.zone_count.is_some() && options.zone_count != self.zone_count {
+            let zone_count = self.zone_count.unwrap_or(0);
+            return Err(format!("the cluster in this state directory has {zone_count} zones"));
+        }
         self.limits = options.limits.merge_defaults(&self.limits);
 
         let new_indexes = self.hosts.len()..options.host_count;
@@ -98,9 +104,11 @@ impl Manifest {
             let ip = options.namespaces.get(index).map_or(self.ip.into(), |it| it.ip);
             // The API uses TCP and players use UDP, so they share a port number.
             let (api_address, peer_address) = (take_address(ip)?, take_address(ip)?);
+            let rack_index = index % rack_count;
             new_hosts.push(LocalHost {
                 name: format!("host-{}", index + 1),
-                rack: format!("rack-{}", index % rack_count + 1),
+                rack: format!("rack-{}", rack_index + 1),
+                zone: self.zone_count.map(|count| format!("zone-{}", rack_index % count + 1)),
                 api_address,
                 peer_address,
                 player_address: api_address,
@@ -167,6 +175,12 @@ pub(super) fn validate_options(options: &LocalClusterOptions) -> Result<(), Stri
     if let Some(count) = options.rack_count.filter(|count| !(1..=host_count).contains(count)) {
         return Err(format!(
             "the rack count is {count}; expected 1 to the host count, {host_count}"
+        ));
+    }
+    let rack_count = options.rack_count.unwrap_or(host_count);
+    if let Some(count) = options.zone_count.filter(|count| !(1..=rack_count).contains(count)) {
+        return Err(format!(
+            "the zone count is {count}; expected 1 to the rack count, {rack_count}"
         ));
     }
     if options.gateway_count > MAX_GATEWAY_COUNT {

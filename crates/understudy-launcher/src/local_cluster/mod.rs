@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! admin.toml                 how to reach the cluster
-//! cluster.toml               names, racks, ports and processes
+//! cluster.toml               names, racks, zones, ports and processes
 //! authority/                 the secrets of the cluster
 //! arbiter/                   pid, arbiter.log, socket and database of the built-in arbiter
 //! hosts/NAME/                pid, agent.log, agent.toml, credentials/ and state/
@@ -45,6 +45,8 @@ pub struct LocalClusterOptions {
     pub host_count: usize,
     /// The number of racks, which hosts join in rotation. The default is one rack for each host.
     pub rack_count: Option<usize>,
+    /// The number of zones, which racks join in rotation. By default no zone is declared.
+    pub zone_count: Option<usize>,
     /// The least number of gateways. They are named `gateway-1`, `gateway-2` and so on.
     pub gateway_count: usize,
     /// The `http` URLs of the members of an etcd cluster. Empty selects the built-in arbiter.
@@ -81,6 +83,8 @@ pub struct LocalHost {
     pub name: String,
     /// The rack of the host.
     pub rack: String,
+    /// The zone of the rack.
+    pub zone: Option<String>,
     /// The TCP address of the operator API.
     pub api_address: SocketAddr,
     /// The UDP and TCP address for other agents.

@@ -246,6 +246,7 @@ impl<'a> Startup<'a> {
         let config = AgentConfig {
             name: host.name.clone(),
             rack: host.rack.clone(),
+            zone: host.zone.clone(),
             advertised_ip: None,
             public_ip: None,
             api_address: host.api_address,

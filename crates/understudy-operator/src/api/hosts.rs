@@ -27,6 +27,9 @@ pub struct HostInfo {
     pub name: String,
     /// The rack of the host.
     pub rack: String,
+    /// The zone of the rack, if one is declared.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// Whether the host runs and accepts replicas.
     pub state: HostState,
     /// Why the host is unusable.

@@ -56,6 +56,10 @@ pub struct MatchInfo {
     pub backup: Option<String>,
     /// The host of the staged spare, or null if there is none on a running host.
     pub spare: Option<String>,
+    /// The hosts of all running copies: `primary`, `backup`, `spare` and the second spare, without
+    /// those that are null. An agent of release 0.2.0 or earlier returns none.
+    #[serde(default)]
+    pub members: Vec<String>,
     /// The number of backups that were replaced because their output differed.
     pub drift_count: u32,
     /// The number of backups that were replaced because a thread was preempted.

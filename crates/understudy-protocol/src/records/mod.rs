@@ -1,6 +1,7 @@
 //! The values that the arbiter stores, as versioned JSON.
 
 mod cpu_load;
+mod location;
 mod positional;
 mod restoration;
 
@@ -11,6 +12,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 pub use self::cpu_load::{CpuLoad, MILLICORES_PER_CORE, convert_to_cores};
+pub use self::location::{Rack, Separation};
 use self::positional::Positional;
 use crate::destination::Destination;
 use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
@@ -105,6 +107,9 @@ pub struct HostIdentity {
     pub peer_address: SocketAddr,
     /// The UDP address for players.
     pub player_address: SocketAddr,
+    /// The zone that contains the rack, if one is declared.
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 impl HostIdentity {

@@ -94,7 +94,7 @@ define_field_order!(
     second_spare_host, former_spare_hosts
 );
 define_field_order!(Port: transport, number);
-define_field_order!(HostIdentity: agent, name, rack, peer_address, player_address);
+define_field_order!(HostIdentity: agent, name, rack, peer_address, player_address; added: zone);
 define_field_order!(Member: replica, host as Positional);
 define_field_order!(
     MatchDescriptor: id, name, ports as Positional, labels, request_hash, memory_request_bytes,

@@ -44,6 +44,9 @@ pub struct UpArguments {
     /// The number of racks [default: one for each host]
     #[arg(long = "racks", value_name = "R")]
     rack_count: Option<usize>,
+    /// The number of zones, which the racks join in rotation [default: none]
+    #[arg(long = "zones", value_name = "Z")]
+    zone_count: Option<usize>,
     /// The number of gateways for outbound connections
     #[arg(long = "gateways", value_name = "N", default_value_t = 1)]
     gateway_count: usize,
@@ -62,7 +65,7 @@ pub struct InitArguments {
     /// A host of the fleet; repeat the option for each. PUBLIC_IP is its address for players, as behind a 1:1 NAT
     #[arg(
         long = "host",
-        value_name = "NAME,RACK,IP[,PUBLIC_IP]",
+        value_name = "NAME,[ZONE/]RACK,IP[,PUBLIC_IP]",
         required_unless_present_any = ["gateways", "etcd_shards"]
     )]
     hosts: Vec<FleetHost>,
@@ -144,6 +147,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
             let options = LocalClusterOptions {
                 host_count: arguments.host_count,
                 rack_count: arguments.rack_count,
+                zone_count: arguments.zone_count,
                 gateway_count: arguments.gateway_count,
                 etcd_endpoints: arguments.etcd_endpoints,
                 limits: arguments.limits.into(),

@@ -103,7 +103,7 @@ async fn print_hosts(client: &ApiClient) -> Result<()> {
     let rows = hosts.into_iter().map(|host| {
         [
             host.name,
-            host.rack,
+            host.zone.into_iter().chain([host.rack]).collect::<Vec<_>>().join("/"),
             host.state.to_string(),
             host.primary_count.to_string(),
             host.backup_count.to_string(),
@@ -249,6 +249,7 @@ mod tests {
         HostInfo {
             name: format!("h{number}"),
             rack: "rack-1".into(),
+            zone: None,
             state,
             fault: None,
             agent_id: number.to_string(),

@@ -84,6 +84,7 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         agent: AgentId(u64::from_str_radix(&info.agent_id, 16).unwrap()),
         name: info.name,
         rack: info.rack,
+        zone: None,
         peer_address: info.peer_address,
         player_address: info.peer_address,
     };

@@ -50,6 +50,7 @@ fn names_the_cause_of_a_bad_agent_config() {
     expect_failure(&mut command, "cannot read agent.toml");
     for (original, replacement, expected_text) in [
         ("rack =", "rak =", "unknown field `rak`"),
+        ("rack =", "zone = \"eu west\"\nrack =", "invalid zone name \"eu west\""),
         ("retention", "retain", "unknown field `retain`"),
         ("endpoints", "urls", "unknown field `urls`"),
         ("name = \"node-1\"", "", "missing field `name`"),

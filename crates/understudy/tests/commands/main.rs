@@ -30,3 +30,4 @@ mod status_page;
 mod stopped_clock;
 mod support;
 mod unsaved_files;
+mod zones;

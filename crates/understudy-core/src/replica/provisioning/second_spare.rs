@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, Separation};
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
@@ -14,7 +14,7 @@ use crate::placement::Purpose;
 use crate::replica::Replica;
 use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::{Environment, TransferKind};
-use crate::replica::rack_preference::is_separate_host;
+use crate::replica::rack_preference::get_lasting_separation;
 use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::SPARE_REPLACEMENT_DELAY;
@@ -88,22 +88,22 @@ impl Replica {
         }
     }
 
-    /// Lets a repair name the second spare too, if only that one would keep the members in separate racks.
+    /// Lets a repair name the second spare too, if that one would separate the members better.
     pub(in crate::replica) fn promote_separate_spare<E: Environment>(
         &mut self,
         context: &AdvanceContext<'_, E>,
     ) {
-        let is_separate = |host| is_separate_host(&*context.environment, &self.identity.host, host);
-        let has_separate_spare = |is_second| {
-            self.spares.spares.iter().any(|spare| {
-                spare.is_second == is_second
-                    && (is_second || spare.is_replaying())
-                    && spare.is_responsive()
-                    && is_separate(&spare.host)
-            })
+        let get_separation =
+            |host| get_lasting_separation(&*context.environment, &self.identity.host, host);
+        let find_best_separation = |is_second| {
+            (self.spares.spares.iter())
+                .filter(|spare| spare.is_second == is_second && spare.is_responsive())
+                .filter(|spare| is_second || spare.is_replaying())
+                .map(|spare| get_separation(&spare.host))
+                .max()
         };
-        if !has_separate_spare(false)
-            && (has_separate_spare(true) || self.get_second_host().is_some_and(is_separate))
+        if find_best_separation(true).max(self.get_second_host().map(get_separation))
+            > find_best_separation(false).max(Some(Separation::SameRack))
         {
             self.promote_second_spare(context.now);
         }

@@ -4,7 +4,7 @@
 //! It serves a failover meanwhile, but the loss of its rack would take a member too.
 
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, Rack};
 use understudy_protocol::time::HostTime;
 
 use crate::placement::Purpose;
@@ -115,11 +115,13 @@ impl Replica {
     }
 
     /// Lists further `avoid_racks` for `purpose`. Each is repeated, so that it ranks below a rack with two replicas.
-    pub(super) fn list_failing_racks(&self, purpose: Purpose) -> impl Iterator<Item = &String> {
+    pub(super) fn list_failing_racks(&self, purpose: Purpose) -> impl Iterator<Item = Rack> {
         let hosts = &self.provisioning.failed_copy_hosts;
         let should_avoid = hosts.len() >= MIN_FAILED_HOST_COUNT
             && matches!(purpose, Purpose::Spare | Purpose::SecondSpare);
-        hosts.iter().filter(move |_| should_avoid).flat_map(|host| [&host.rack; 3])
+        // Without its zone, a rack does not count against the other racks of that zone.
+        let racks = hosts.iter().map(|host| Rack { name: host.rack.clone(), zone: None });
+        racks.filter(move |_| should_avoid).flat_map(|rack| std::iter::repeat_n(rack, 3))
     }
 
     pub(super) fn has_migration_target(&self) -> bool {

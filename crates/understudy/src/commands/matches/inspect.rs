@@ -123,6 +123,7 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Primary", summary.primary.clone()),
         ("Backup", summary.backup.clone()),
         ("Spare", summary.spare.clone()),
+        ("Members", join_values(&summary.members)),
         ("Ports", join_values(&summary.ports)),
         ("Labels", join_values(labels)),
         ("Reserved", Some(ByteSize(details.memory_request_bytes).to_string())),
