@@ -15,6 +15,7 @@ mod cpu_moves;
 mod crowding;
 mod host;
 mod imbalance;
+pub mod planner;
 mod rebalance;
 mod rebalance_schedule;
 mod refusal;

@@ -11,6 +11,7 @@ mod fleet;
 mod large_matches;
 mod network;
 mod placement;
+mod planner;
 mod storm;
 mod workload;
 mod zones;
