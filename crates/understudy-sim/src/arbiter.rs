@@ -429,10 +429,9 @@ impl World {
         }
         trace_event!(
             self,
-            "the arbiter stores epoch {} of match {match_index}: {} and {}, {:?}, {:?}",
+            "the arbiter stores epoch {} of match {match_index}: {:?}, {:?}, {:?}",
             record.epoch,
-            record.primary.host.name,
-            record.backup.host.name,
+            record.list_members().map(|member| &member.host.name).collect::<Vec<_>>(),
             record.cause,
             record.end
         );
@@ -456,13 +455,13 @@ impl World {
         let replaced = previous.into_iter().flatten().find(|slot| !members.contains(slot));
         self.stored_records.push(StoredRecord {
             stored_at: self.now,
-            member_hosts: members.map(|slot| self.slots[slot].host),
+            member_hosts: members.iter().map(|slot| self.slots[*slot].host).collect(),
             replaced_host: replaced.map(|slot| self.slots[slot].host),
             cause: record.cause,
             page_bytes: self.page_bytes,
             outcome: record.end.as_ref().map(|end| end.outcome.clone()),
             final_host: (record.end.as_ref().and_then(|end| end.final_replica))
-                .map(|it| self.slots[members[usize::from(it == record.backup.replica)]].host),
+                .map(|it| self.slots[self.slots_by_replica[&it]].host),
         });
     }
 

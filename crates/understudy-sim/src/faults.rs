@@ -7,12 +7,11 @@ use understudy_core::replica::{ReplicaEvent, Role, SignalCommand};
 
 use crate::arbiter::Call;
 use crate::checker::ImpairedPaths;
-use crate::host::Disk;
 use crate::network::{Node, Rule, Selector, get_address_index};
 use crate::program::Computation;
 use crate::program::TERMINATION_SIGNAL;
 use crate::scenario::{
-    Direction, Fault, Impairment, PlannedFault, Remote, SpareDamage, Stage, Target, Trigger,
+    Direction, Fault, Impairment, PlannedFault, Remote, SpareDamage, Stage, Stall, Target, Trigger,
 };
 use crate::time::{SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
@@ -27,6 +26,12 @@ const STOPPED_SPARE_TIME: Time = 5 * SECOND;
 pub(crate) enum Recovery {
     Restart(usize),
     Uncordon(usize),
+    /// The end of the time for which a starved host runs.
+    RepeatStall {
+        host: usize,
+        stall: Stall,
+        ends_at: Time,
+    },
     /// The gateway with this player index.
     ResumeGateway(usize),
 }
@@ -104,6 +109,7 @@ impl World {
         let host = match target {
             Target::Primary => get_address_index(record?.primary.host.peer_address),
             Target::Backup => get_address_index(record?.backup.host.peer_address),
+            Target::Member(index) => self.slots[*state.history.listed_members.get(index)?].host,
             Target::Seeder => self.slots[state.latest_seeder?].host,
             Target::Candidate => state.latest_candidate_host?,
             Target::Spare => state.latest_spare_host?,
@@ -116,14 +122,17 @@ impl World {
     pub fn inject_fault(&mut self, index: usize) {
         self.disturbances.queued_count -= 1;
         let PlannedFault { match_index, target, fault, duration, .. } = self.scenario.faults[index];
+        (0..self.matches.len()).for_each(|index| self.observe_listed_members(index));
         let Some((host, slot)) = self.resolve_target(match_index, target) else { return };
         trace_event!(self, "FAULT {fault:?} on host {host}, slot {slot:?}, for {duration} ns");
         let (now, ends_at) = (self.now, self.now + duration);
         let mut is_lasting = true;
+        self.observe_follower_fault(fault, host);
         match fault {
             Fault::Crash
             | Fault::Restart { .. }
             | Fault::Pause
+            | Fault::StarveHost(_)
             | Fault::StallTransfers
             | Fault::DropMessages
             | Fault::Cordon
@@ -131,7 +140,8 @@ impl World {
             Fault::GlobalNetwork(_) | Fault::ArbiterOutage | Fault::ArbiterWriteOutage => {
                 (0..self.matches.len()).for_each(|index| self.excuse_match(index))
             }
-            Fault::Terminate
+            Fault::CrashDomain(_)
+            | Fault::Terminate
             | Fault::Join
             | Fault::Leave
             | Fault::StopReading
@@ -139,17 +149,10 @@ impl World {
             _ => self.excuse_match(match_index),
         }
         match (fault, slot) {
-            (Fault::Crash, _) if self.hosts.iter().flat_map(|host| &host.agent).count() > 2 => {
-                self.crash_host(host);
-                is_lasting = false;
-            }
-            (Fault::Crash | Fault::Restart { .. }, _) => {
-                self.crash_host(host);
-                if fault != (Fault::Restart { keeps_disk: true }) {
-                    self.hosts[host].disk = Disk::default();
-                }
-                self.queue.push_event(ends_at, Event::Recovery(Recovery::Restart(host)));
-            }
+            (Fault::Crash, _) => is_lasting = self.stop_host(host, ends_at),
+            (Fault::CrashDomain(domain), _) => is_lasting = self.stop_domain(host, domain, ends_at),
+            (Fault::Restart { keeps_disk }, _) => self.restart_host(host, keeps_disk, ends_at),
+            (Fault::StarveHost(stall), _) => self.stall_host(host, stall, ends_at),
             (Fault::Pause, _) => self.pause_host(host, ends_at),
             (Fault::KillProcess, Some(slot)) => {
                 self.kill_process(slot);
@@ -334,18 +337,6 @@ impl World {
         }
     }
 
-    pub fn crash_host(&mut self, host: usize) {
-        for slot in self.hosts[host].agent.take().into_iter().flat_map(|agent| agent.slots) {
-            self.slots[slot].history.is_destroyed = true;
-            self.remove_replica(slot);
-        }
-    }
-
-    pub fn pause_host(&mut self, host: usize, ends_at: Time) {
-        let agent = self.get_agent_mut(host);
-        agent.paused_until = agent.paused_until.max(ends_at);
-    }
-
     fn impair_host(
         &mut self,
         match_index: usize,
@@ -388,17 +379,22 @@ impl World {
         ends_at: Time,
     ) {
         self.network.rules.push(Rule { source, destination, impairment, ends_at });
-        let drained_at = ends_at + impairment.delay + impairment.jitter;
+        let max_delay =
+            impairment.delay + impairment.jitter + impairment.stall.map_or(0, |it| it.duration);
+        let drained_at = ends_at + max_delay;
         if source.contains_node(Node::Players) || destination.contains_node(Node::Players) {
             self.disturbances.player_impairment_time += drained_at - self.now;
         }
-        let is_severe =
-            impairment.loss >= 0.3 || impairment.delay + impairment.jitter >= SECOND / 20;
+        let is_severe = impairment.loss >= 0.3 || max_delay >= SECOND / 20;
+        let is_host_link = |selector| matches!(selector, Selector::One(Node::Host(_)));
+        let is_lossy_link = (is_host_link(source) || is_host_link(destination))
+            && impairment == Impairment { loss: impairment.loss.min(0.3), ..Impairment::default() };
         self.disturbances.impaired_paths.push(ImpairedPaths {
             source,
             destination,
             drained_at,
             is_severe,
+            is_lossy_link,
         });
         self.note_disturbance(drained_at);
     }
@@ -424,6 +420,7 @@ impl World {
                 self.start_agent(host);
                 self.join_cluster(host);
             }
+            Recovery::RepeatStall { host, stall, ends_at } => self.stall_host(host, stall, ends_at),
             Recovery::Uncordon(host) => self.update_cordon(host),
             Recovery::ResumeGateway(player) => self.drive_player(player),
         }

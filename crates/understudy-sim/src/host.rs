@@ -178,11 +178,13 @@ impl World {
     }
 
     pub fn start_agent(&mut self, host: usize) {
+        let cluster = &self.scenario.cluster;
+        let rack_index = host % cluster.rack_count;
         let identity = HostIdentity {
             agent: AgentId(self.random.u64(..)),
             name: format!("host-{host}"),
-            rack: format!("rack-{}", host % self.scenario.cluster.rack_count),
-            zone: None,
+            rack: format!("rack-{rack_index}"),
+            zone: rack_index.checked_rem(cluster.zone_count).map(|index| format!("zone-{index}")),
             peer_address: get_host_address(host, PEER_PORT),
             player_address: get_host_address(host, PLAYER_PORT),
         };

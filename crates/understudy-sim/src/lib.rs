@@ -11,6 +11,7 @@ pub mod fleet;
 mod gateway;
 mod generator;
 mod host;
+mod host_faults;
 mod network;
 mod player;
 mod program;
@@ -23,7 +24,7 @@ mod transfer;
 mod world;
 
 pub use self::checker::{Property, Violation};
-pub use self::generator::{create_spinning_variant, generate_scenario};
+pub use self::generator::{Profile, create_spinning_variant, generate_scenario};
 pub use self::runner::{
     Campaign, Outcome, PageBytes, StoredRecord, run_scenario, run_seeds, run_with_spinning_variant,
 };

@@ -7,8 +7,9 @@ use clap::Parser;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use understudy_sim::fleet::{FleetOptions, format_freezes, simulate_rack_losses};
+use understudy_sim::scenario::{Promises, Scenario};
 use understudy_sim::time::{SECOND, Time};
-use understudy_sim::{create_spinning_variant, generate_scenario, run_scenario, run_seeds};
+use understudy_sim::{Profile, create_spinning_variant, run_scenario, run_seeds};
 
 /// Simulates clusters of Understudy under faults, on the production state machines.
 #[derive(Parser)]
@@ -24,6 +25,8 @@ enum Command {
         /// The number of threads.
         #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
         threads: u16,
+        #[command(flatten)]
+        options: GeneratorOptions,
     },
     /// Prints the scenario and the trace of one seed.
     Replay {
@@ -35,27 +38,52 @@ enum Command {
         /// Makes the stopped spares of the scenario spin instead. `run` checks both variants.
         #[arg(long)]
         spinning_spares: bool,
+        #[command(flatten)]
+        options: GeneratorOptions,
     },
     /// Stops racks of a large fleet, and prints the freeze and the load on each host.
     Fleet(FleetOptions),
 }
 
+#[derive(clap::Args)]
+struct GeneratorOptions {
+    /// The distribution of the scenarios.
+    #[arg(long, value_enum, default_value_t)]
+    profile: Profile,
+    /// The promises that are checked [default: those of the profile]
+    #[arg(long, value_enum)]
+    promises: Option<Promises>,
+}
+
+impl GeneratorOptions {
+    fn generate_scenario(&self, seed: u64) -> Scenario {
+        let scenario = self.profile.generate_scenario(seed);
+        Scenario { promises: self.promises.unwrap_or(scenario.promises), ..scenario }
+    }
+}
+
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { first_seed, seed_count, threads } => {
-            run_range(first_seed, seed_count, threads.into())
+        Command::Run { first_seed, seed_count, threads, options } => {
+            run_range(first_seed, seed_count, threads.into(), &options)
         }
-        Command::Replay { seed, verbose, spinning_spares } => {
-            replay_seed(seed, verbose, spinning_spares)
+        Command::Replay { seed, verbose, spinning_spares, options } => {
+            replay_seed(options.generate_scenario(seed), verbose, spinning_spares)
         }
         Command::Fleet(options) => run_fleet(&options),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_range(first_seed: u64, seed_count: u64, thread_count: usize) -> bool {
+fn run_range(
+    first_seed: u64,
+    seed_count: u64,
+    thread_count: usize,
+    options: &GeneratorOptions,
+) -> bool {
     let started_at = Instant::now();
-    let campaign = run_seeds(first_seed..first_seed.saturating_add(seed_count), thread_count);
+    let seeds = first_seed..first_seed.saturating_add(seed_count);
+    let campaign = run_seeds(seeds, thread_count, |seed| options.generate_scenario(seed));
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {violation}");
     }
@@ -73,11 +101,10 @@ fn run_range(first_seed: u64, seed_count: u64, thread_count: usize) -> bool {
     campaign.failures.is_empty()
 }
 
-fn replay_seed(seed: u64, is_verbose: bool, has_spinning_spares: bool) -> bool {
+fn replay_seed(scenario: Scenario, is_verbose: bool, has_spinning_spares: bool) -> bool {
     let level = if is_verbose { tracing::Level::TRACE } else { tracing::Level::DEBUG };
     let subscriber = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
     subscriber.without_time().with_target(false).with_level(false).init();
-    let scenario = generate_scenario(seed);
     let scenario =
         create_spinning_variant(&scenario).filter(|_| has_spinning_spares).unwrap_or(scenario);
     println!("{:?}", scenario.cluster);

@@ -118,11 +118,13 @@ impl Network {
                 copies = [None, None];
                 break;
             }
+            let stall_delay =
+                impairment.stall.map_or(0, |it| it.duration.saturating_sub(now % it.interval));
+            let delay = impairment.delay + stall_delay;
             // Delays do not add up, so each rule bounds the time for which it has an effect.
             let copy_count = 1 + usize::from(random.f64() < impairment.duplication);
             for copy in &mut copies[..copy_count] {
-                *copy = (*copy)
-                    .max(Some(arrival + impairment.delay + random.u64(..=impairment.jitter)));
+                *copy = (*copy).max(Some(arrival + delay + random.u64(..=impairment.jitter)));
             }
         }
         copies.into_iter().flatten()

@@ -143,6 +143,8 @@ impl World {
             return;
         }
         let (mut result, mut disconnect_reason) = (Ok(()), None);
+        let (previous_update_count, gap) =
+            (state.history.update_count, now - state.history.updated_at);
         let is_reading =
             !state.has_stopped_reading || state.connection.get_disconnect_reason().is_some();
         while is_reading && let Some(event) = state.connection.poll_event() {
@@ -176,6 +178,9 @@ impl World {
             state.timer.set_deadline(deadline.into_iter().chain(input_deadline).min())
         {
             self.queue.push_event(time, Event::PlayerTimer(player));
+        }
+        if (1..self.players[player].history.update_count).contains(&previous_update_count) {
+            result = result.and(self.check_update_gap(player, gap));
         }
         if let Some(reason) = disconnect_reason {
             trace_event!(self, "player {player} is disconnected: {reason}");

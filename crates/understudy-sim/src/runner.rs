@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use understudy_protocol::records::{MatchOutcome, ReconfigurationCause};
 
 use crate::checker::{Property, Violation};
-use crate::generator::{create_spinning_variant, generate_scenario};
+use crate::generator::create_spinning_variant;
 use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::World;
@@ -50,8 +50,8 @@ pub struct PageBytes {
 pub struct StoredRecord {
     /// The true time of the write.
     pub stored_at: Time,
-    /// The hosts of the primary and the backup.
-    pub member_hosts: [usize; 2],
+    /// The hosts of the members, the primary first.
+    pub member_hosts: Vec<usize>,
     /// The host of the member of the preceding record that this one omits.
     pub replaced_host: Option<usize>,
     /// The cause in the record.
@@ -85,6 +85,8 @@ pub struct Outcome {
     pub records: Vec<StoredRecord>,
     /// The host of the last ready spare of the first match, or of a later transfer for one.
     pub spare_host: Option<usize>,
+    /// The hosts of the listed members of the first match at the end, the primary first.
+    pub member_hosts: Vec<usize>,
     /// The number of gateways that have received a frame.
     pub gateway_count: usize,
     /// The longest time between two updates of a player, or of a gateway that has not been paused.
@@ -115,7 +117,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             world.report_violation(Property::NoBusyLoop, format!("{event_count} events in 50 ms"));
         }
         for match_index in 0..world.matches.len() {
-            let result = world.check_resumption(match_index);
+            let result = world.check_liveness(match_index);
             world.record_result(result);
         }
         let now = world.now;
@@ -146,6 +148,9 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             (program.noise_hash, program.damage_hash) != (0, 0)
         }),
         spare_host: world.matches[0].latest_spare_host,
+        member_hosts: (world.matches[0].history.listed_members.iter())
+            .map(|slot| world.slots[*slot].host)
+            .collect(),
         gateway_count: world
             .players
             .iter()
@@ -208,9 +213,13 @@ pub struct Campaign {
     pub update_count: u64,
 }
 
-/// Runs the generated scenario of each of `seeds`. Each thread is named after the seed that it runs, so
+/// Runs the result of `generate_scenario` for each of `seeds`. Each thread is named after the seed that it runs, so
 /// a panic identifies it.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Campaign {
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    generate_scenario: impl Fn(u64) -> Scenario + Sync,
+) -> Campaign {
     let (next_seed, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
     let run_seed = |seed| {
         let result = run_with_spinning_variant(generate_scenario(seed));

@@ -23,13 +23,32 @@ pub struct Scenario {
     pub faults: Vec<PlannedFault>,
     /// A deliberate error in the simulated environment, which a checker must report.
     pub defect: Option<Defect>,
+    /// The promises that the checkers enforce.
+    pub promises: Promises,
+}
+
+/// A set of promises.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Promises {
+    /// P1 to P5, which a primary and one backup can keep.
+    #[default]
+    Pair,
+    /// Also P6, P5 behind a lossy link, and no late tick after the fault of one follower.
+    Quorum,
 }
 
 impl Scenario {
     /// Creates a scenario with one match of two players, on `host_count` hosts in separate racks.
     pub fn new(seed: u64, host_count: usize, faults: Vec<PlannedFault>) -> Self {
         let cluster = Cluster { host_count, rack_count: host_count, ..Cluster::default() };
-        Self { seed, cluster, matches: vec![MatchPlan::default()], faults, defect: None }
+        Self {
+            seed,
+            cluster,
+            matches: vec![MatchPlan::default()],
+            faults,
+            defect: None,
+            promises: Promises::default(),
+        }
     }
 }
 
@@ -40,6 +59,8 @@ pub struct Cluster {
     pub host_count: usize,
     /// The number of racks. Host `i` is in rack `i % rack_count`.
     pub rack_count: usize,
+    /// The number of zones, or 0 if the hosts declare none. Rack `i` is in zone `i % zone_count`.
+    pub zone_count: usize,
     /// The mean one-way delay between hosts. A packet takes from half to one and a half times this.
     pub latency: Time,
     /// The same between a host and a player.
@@ -59,6 +80,7 @@ impl Default for Cluster {
         Self {
             host_count: 4,
             rack_count: 4,
+            zone_count: 0,
             latency: MILLISECOND,
             player_latency: 10 * MILLISECOND,
             link_bytes_per_second: 100 * MEBIBYTE,
@@ -203,6 +225,8 @@ pub enum Target {
     Primary,
     /// The backup in that record.
     Backup,
+    /// The member with this index in the listing of the match: those of the record, then the spares.
+    Member(usize),
     /// The replica that most recently reached a [`Stage`].
     Seeder,
     /// The host that a member has most recently prepared for its claim.
@@ -239,6 +263,24 @@ pub enum Remote {
     Arbiter,
 }
 
+/// A stall that repeats.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stall {
+    /// The time between the starts of two stalls.
+    pub interval: Time,
+    /// The length of each, which is less than `interval`.
+    pub duration: Time,
+}
+
+/// A set of hosts that fail together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FailureDomain {
+    /// A rack.
+    Rack,
+    /// A zone, or a rack if no zone is declared.
+    Zone,
+}
+
 /// What a faulty path does to packets.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Impairment {
@@ -252,12 +294,20 @@ pub struct Impairment {
     pub jitter: Time,
     /// Whether no heartbeat arrives, while other packets do.
     pub drops_heartbeats: bool,
+    /// The stalls in which the path holds its packets.
+    pub stall: Option<Stall>,
 }
 
 impl Impairment {
     /// A path that loses every packet.
-    pub const PARTITION: Self =
-        Self { loss: 1.0, duplication: 0.0, delay: 0, jitter: 0, drops_heartbeats: false };
+    pub const PARTITION: Self = Self {
+        loss: 1.0,
+        duplication: 0.0,
+        delay: 0,
+        jitter: 0,
+        drops_heartbeats: false,
+        stall: None,
+    };
 }
 
 /// The damage to a spare. In one that replays the log, each kind of wrong page makes it drift.
@@ -284,6 +334,8 @@ pub enum SpareDamage {
 pub enum Fault {
     /// The host stops silently. It stays down if at least two others are up, and restarts if not.
     Crash,
+    /// `Crash` for all hosts in the domain of the target at once.
+    CrashDomain(FailureDomain),
     /// The host stops silently, and starts a new agent after the duration.
     Restart {
         /// Whether the content cache and the console output survive.
@@ -291,6 +343,8 @@ pub enum Fault {
     },
     /// The agent and the match processes of the host do not run.
     Pause,
+    /// The host lacks CPU, so its agent and its match processes do not run during the stalls.
+    StarveHost(Stall),
     /// The match process dies.
     KillProcess,
     /// The match process does not run.

@@ -1,6 +1,7 @@
 //! Which matches a fault touches. P5 is suspended only for those.
 
 use crate::network::{Node, Selector};
+use crate::scenario::Promises;
 use crate::time::Time;
 use crate::world::World;
 
@@ -12,6 +13,8 @@ pub(crate) struct ImpairedPaths {
     pub drained_at: Time,
     /// Whether a running host can look failed, or miss the wait for another rack.
     pub is_severe: bool,
+    /// Whether they are the paths of one host, and only lose up to 30% of their packets.
+    pub is_lossy_link: bool,
 }
 
 impl World {
@@ -49,8 +52,17 @@ impl World {
                 nodes().any(|node| node != source && paths.destination.contains_node(node))
             })
         };
+        let impairments = (self.disturbances.impaired_paths.iter())
+            .filter(|paths| self.now < paths.drained_at && is_used(paths));
+        // The loss rates of overlapping faults add up. One fault has an entry for each direction.
+        let is_tolerated = |first: &ImpairedPaths| {
+            self.scenario.promises == Promises::Quorum
+                && impairments
+                    .clone()
+                    .all(|it| it.is_lossy_link && it.drained_at == first.drained_at)
+                && impairments.clone().count() <= 2
+        };
         hosts.iter().any(|host| self.now < self.hosts[*host].drops_messages_until)
-            || (self.disturbances.impaired_paths.iter())
-                .any(|paths| self.now < paths.drained_at && is_used(paths))
+            || impairments.clone().next().is_some_and(|first| !is_tolerated(first))
     }
 }

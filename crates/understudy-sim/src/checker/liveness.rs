@@ -2,11 +2,9 @@
 
 use understudy_core::replica::Role;
 use understudy_protocol::log::Record;
-use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
 
-use super::{Violation, check};
-use crate::network::get_address_index;
-use crate::scenario::SpareMode;
+use super::members::get_seal_quorum_size;
+use super::{Property, Violation, check};
 use crate::slot::Slot;
 use crate::time::{SECOND, Time};
 use crate::world::World;
@@ -21,17 +19,9 @@ impl World {
     /// Notes the progress of the replica in `slot`, which has just advanced.
     pub fn observe_replica(&mut self, slot: usize) {
         self.observe_spares(slot);
+        self.observe_spare_host(slot);
         let slot = &self.slots[slot];
         let (replica, state) = (slot.get_replica(), &mut self.matches[slot.match_index]);
-        if let Some(spare) =
-            replica.get_spare().filter(|it| it.is_ready && replica.get_role() == Role::Primary)
-        {
-            let host = Some(get_address_index(spare.host.peer_address));
-            state.latest_spare_host = host;
-            if spare.replica.is_some() && !replica.is_protected() {
-                state.latest_candidate_host = host;
-            }
-        }
         let history = &mut state.history;
         if replica.get_role() == Role::Primary
             && replica.get_committed_step() > history.committed_step
@@ -55,20 +45,7 @@ impl World {
         history.clock_lag = history.clock_lag.max(lag);
     }
 
-    /// Checks that the members in `record` are in separate racks if a host allows that.
-    fn check_racks(&self, match_index: usize, record: &MatchRecord) -> Result<(), Violation> {
-        let (rack, backup) = (&record.primary.host.rack, &record.backup.host);
-        let is_named = self.is_backup_host_named(record);
-        let mut agents = self.hosts.iter().flat_map(|host| &host.agent);
-        check!(
-            backup.rack != *rack || is_named || agents.all(|agent| agent.identity.rack == *rack),
-            Recovery,
-            "both members of match {match_index} are in {rack}"
-        );
-        Ok(())
-    }
-
-    fn is_host_usable(&self, host: usize) -> bool {
+    pub(super) fn is_host_usable(&self, host: usize) -> bool {
         let agent = self.hosts[host].agent.as_ref();
         agent.is_some_and(|agent| agent.is_running(self.now) && agent.isolated_until <= self.now)
     }
@@ -80,51 +57,10 @@ impl World {
         })
     }
 
-    /// Returns whether `survivor` knows a ready spare that needs neither pages nor file content.
-    fn has_usable_spare(&self, survivor: &Slot, members: [&Slot; 2]) -> bool {
-        let location = survivor.replica.as_ref().and_then(|replica| replica.get_spare());
-        let Some(id) = location.filter(|it| it.is_ready).and_then(|it| it.replica) else {
-            return false;
-        };
-        let spare = &self.slots[self.slots_by_replica[&id]];
-        let get_contents = |slot: &Slot| &self.hosts[slot.host].disk.contents;
-        spare.replica.is_some()
-            && !spare.history.is_destroyed
-            && spare.process.stopped_until <= self.now
-            && self.is_host_usable(spare.host)
-            && members
-                .iter()
-                .all(|it| it.process.program.noise_hash == spare.process.program.noise_hash)
-            && get_contents(survivor).is_subset(get_contents(spare))
-    }
-
-    /// Returns whether the members run and differ, and must wait for a spare that does not
-    /// run to show which is right. That does not apply after a repair for drift.
-    fn is_vote_delayed(&self, match_index: usize) -> bool {
-        let Some(record) = self.arbiter.get_record(match_index) else { return false };
-        let members = self.find_members(record).map(|slot| &self.slots[slot]);
-        let state = &self.matches[match_index];
-        let get_noise = |slot: &Slot| slot.process.program.noise_hash;
-        let is_running = |slot: &Slot| {
-            !slot.history.is_destroyed
-                && slot.process.stopped_until <= self.now
-                && self.is_host_usable(slot.host)
-        };
-        let Some(primary) = &members[0].replica else { return false };
-        let voters =
-            || primary.list_voting_replicas().map(|id| &self.slots[self.slots_by_replica[&id]]);
-        get_noise(members[0]) != get_noise(members[1])
-            && members.into_iter().all(is_running)
-            && record.cause != ReconfigurationCause::Drift
-            && state.plan.spare_mode != SpareMode::Pages
-            && !voters().all(is_running)
-            && !voters().any(|slot| is_running(slot) && get_noise(slot) == get_noise(members[1]))
-    }
-
-    /// Returns whether a running member can reach the arbiter and another host with room.
+    /// Returns whether a seal quorum runs, and can reach the arbiter and a second copy or a host with room.
     fn is_resumption_promised(&self, match_index: usize) -> bool {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
-        let members = self.find_members(record).map(|slot| &self.slots[slot]);
+        let members: Vec<_> = self.find_members(record).iter().map(|it| &self.slots[*it]).collect();
         let has_other_host = |own_host| {
             let accepts_transfers =
                 |host: usize| self.hosts[host].transfers_stalled_until <= self.now;
@@ -137,11 +73,15 @@ impl World {
                 })
         };
         // The primary comes first: while it runs, it is the one that replaces the other member.
-        let survivor = members.iter().find(|slot| {
-            !slot.history.is_destroyed
-                && slot.process.stopped_until <= self.now
-                && self.is_host_usable(slot.host)
-        });
+        let survivors: Vec<&Slot> = (members.iter().copied())
+            .filter(|slot| {
+                !slot.history.is_destroyed
+                    && slot.process.stopped_until <= self.now
+                    && self.is_host_usable(slot.host)
+            })
+            .collect();
+        // A pair replaces a member that runs, for drift or a preemption, with a new copy.
+        let needs_copy = survivors.len() == 1 || members.len() == 2;
         let state = &self.matches[match_index];
         let history = &state.history;
         record.end.is_none()
@@ -149,13 +89,26 @@ impl World {
             && !self.has_impaired_path(&self.list_used_hosts(match_index))
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
-            && survivor.is_some_and(|slot| {
-                has_other_host(slot.host) || self.has_usable_spare(slot, members)
-            })
+            && survivors.len() >= get_seal_quorum_size(members.len())
+            && (!needs_copy
+                || has_other_host(survivors[0].host)
+                || self.has_usable_spare(survivors[0], &members))
     }
 
-    /// Checks P5 for a match. The 3 s count from the latest fault that has touched it.
-    pub fn check_resumption(&mut self, match_index: usize) -> Result<(), Violation> {
+    /// Checks P5 and P6 for a match. A late resumption after two failures violates the latter.
+    pub fn check_liveness(&mut self, match_index: usize) -> Result<(), Violation> {
+        self.observe_listed_members(match_index);
+        self.check_survival(match_index)?;
+        self.check_resumption(match_index).map_err(|violation| {
+            match self.count_covered_failures(match_index) {
+                Some(2) => Violation { property: Property::P6, ..violation },
+                _ => violation,
+            }
+        })
+    }
+
+    /// The 3 s count from the latest fault that has touched the match.
+    fn check_resumption(&mut self, match_index: usize) -> Result<(), Violation> {
         if self.has_primary_crashed(match_index) {
             self.matches[match_index].history.lag_tolerated_until = 0;
         }
@@ -218,8 +171,8 @@ impl World {
             }
             return Ok(());
         }
-        if members.iter().all(|slot| self.slots[*slot].history.is_destroyed) {
-            // Without an answer from the host of the other member, only the operator API records the loss.
+        if self.is_quorum_destroyed(&members) {
+            // Without an answer from the hosts of the other members, only the operator API records the loss.
             let can_record_loss = members.iter().any(|slot| self.slots[*slot].replica.is_some())
                 && members.iter().all(|slot| self.is_host_usable(self.slots[*slot].host));
             check!(!can_record_loss, Recovery, "the loss of match {match_index} is not recorded");
@@ -227,54 +180,15 @@ impl World {
         }
         let is_aborting = members.iter().any(|slot| self.slots[*slot].history.is_abort_requested);
         check!(!is_aborting, Recovery, "the abort of match {match_index} is not recorded");
-        for (slot, role) in members.into_iter().zip([Role::Primary, Role::Backup]) {
-            let is_protected = self.slots[slot].replica.as_ref().is_some_and(|replica| {
-                (replica.get_role(), replica.get_epoch()) == (role, record.epoch)
-                    && replica.is_protected()
-                    && (role == Role::Backup || replica.is_spare_settled())
-                    && self.slots[slot].process.program.exit_status.is_none()
-            });
-            check!(
-                is_protected,
-                Recovery,
-                "the {role:?} in slot {slot} is not protected and staged"
-            );
-        }
-        let spare = self.slots[members[0]].get_replica().get_spare().filter(|spare| spare.is_ready);
-        self.check_racks(match_index, record)?;
-        check!(
-            spare.is_none_or(|spare| spare.host.name != record.backup.host.name),
-            Recovery,
-            "the spare {spare:?} is on the host of the backup"
-        );
+        self.check_spare_recovery(record, &members)?;
+        self.check_failure_domains(record)?;
         // A program that runs no step gets no memory digest.
-        let damage_hashes = members.map(|slot| self.slots[slot].process.program.damage_hash);
+        let get_damage = |slot: &usize| self.slots[*slot].process.program.damage_hash;
         check!(
-            !state.plan.is_ticking || damage_hashes[0] == damage_hashes[1],
+            !state.plan.is_ticking
+                || members.iter().all(|slot| get_damage(slot) == get_damage(&members[0])),
             Recovery,
             "the members of match {match_index} have different memory"
-        );
-        let spare_slot = spare.and_then(|spare| spare.replica).map(|id| self.slots_by_replica[&id]);
-        let host_count = self.hosts.iter().filter(|host| host.accepts_second_spares()).count();
-        check!(
-            host_count < 4 || !self.slots[members[0]].get_replica().lacks_second_spare(),
-            Recovery,
-            "match {match_index} has no second spare"
-        );
-        let second_slot = (state.slots.iter().copied())
-            .find(|slot| self.slots[*slot].get_replica().is_second_spare());
-        let expected_slots = || members.into_iter().chain(spare_slot).chain(second_slot);
-        check!(
-            state.slots.iter().all(|slot| expected_slots().any(|expected| expected == *slot)),
-            NoLeak,
-            "slots {:?} are not all members or the spare",
-            state.slots
-        );
-        let is_replaying = spare_slot.is_some_and(|slot| state.slots.contains(&slot));
-        check!(
-            spare.is_none() || is_replaying == (state.plan.spare_mode != SpareMode::Pages),
-            Recovery,
-            "the spare {spare:?} does not have the mode of the match"
         );
         check!(
             !state.plan.is_ticking || state.history.committed_at > calm_since,

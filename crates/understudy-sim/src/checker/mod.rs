@@ -1,10 +1,14 @@
 //! The checks. They read the packets, the records of the arbiter and the state of the match
 //! processes, and trust no replica's own account of what is committed.
 
+mod claims;
 mod exemptions;
+mod lateness;
 mod liveness;
+mod members;
 mod racks;
 mod safety;
+mod spares;
 
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
 use understudy_protocol::time::GuestTime;
@@ -15,7 +19,7 @@ use crate::time::Time;
 /// What a check establishes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Property {
-    /// Both members of the current record hold every byte that has been released.
+    /// Two members of the current record have produced every byte that has been released.
     P1,
     /// An acknowledged input is applied exactly once.
     P2,
@@ -23,20 +27,24 @@ pub enum Property {
     P3,
     /// At most one replica is authorised to send at any true time.
     P4,
-    /// Output resumes within 3 s while a member can reach the arbiter and another host.
+    /// Output resumes within 3 s while a seal quorum can reach the arbiter and another host.
     P5,
+    /// A match with three or four listed members survives the failure of any two.
+    P6,
+    /// The fault of one follower among four members delays no tick.
+    NoLateTick,
     /// Each record has the next epoch, and its primary was a member of the preceding one.
     OrderedEpochs,
     /// A process gets its records in order, with their file content, and no timer is passed.
     OrderedLog,
-    /// A member disappears only through a fault, and a match is lost only with both members.
+    /// A member disappears only through a fault, and a match is lost only with its seal quorum.
     NoLoss,
     /// A session ends only with its match, at the request of its player, or if that stops reading.
     NoDisconnection,
-    /// A close packet has the reason that both members have logged for the session.
+    /// A close packet has the reason that two members have logged for the session.
     TrueCloseReason,
     /// Once the faults stop, every match is protected and staged, and every input is acknowledged. Its
-    /// members have equal memory, and are in separate racks if possible.
+    /// members have equal memory, and are in separate racks and zones if possible.
     Recovery,
     /// Once the faults stop, no replica remains that is not a member.
     NoLeak,
@@ -84,6 +92,14 @@ pub(crate) struct MatchHistory {
     console: Vec<u8>,
     /// The same with what the backup has written after an abort.
     final_console: Option<Vec<u8>>,
+    /// The followers in the latest record of each epoch.
+    epoch_followers: Vec<(Epoch, Vec<ReplicaId>)>,
+    /// The slots that `match show` lists as members, the primary first.
+    pub listed_members: Vec<usize>,
+    /// The same at the latest time at which all of them were intact.
+    complete_members: Vec<usize>,
+    /// Whether the only fault so far has hit one of three followers.
+    has_only_follower_fault: bool,
     /// The epoch and the slot of the latest sender.
     latest_sender: Option<(Epoch, usize)>,
     committed_step: Step,

@@ -1,4 +1,4 @@
-//! The checks that run on every packet, update, record and completion.
+//! The checks that run on every packet, update and completion.
 
 use understudy_client::{CloseReason, DisconnectReason};
 use understudy_core::replica::{Completion, Role};
@@ -9,8 +9,9 @@ use understudy_protocol::player::message::{Close, decode_server_data};
 use understudy_protocol::player::packet::{PacketHeader, PacketType};
 use understudy_protocol::player::stream::Frame;
 use understudy_protocol::program::ExitStatus;
-use understudy_protocol::records::{MatchOutcome, MatchRecord, ReconfigurationCause};
+use understudy_protocol::records::MatchOutcome;
 
+use super::members::{VERIFIED_COPY_COUNT, check_quorum, get_commit_quorum_size};
 use super::{PlayerHistory, Violation, check};
 use crate::program::Update;
 use crate::time::{SECOND, Time};
@@ -61,11 +62,6 @@ fn extend_stream(stream: &mut Vec<u8>, offset: usize, bytes: &[u8]) -> bool {
 }
 
 impl World {
-    /// Returns the slots of the primary and the backup in `record`.
-    pub fn find_members(&self, record: &MatchRecord) -> [usize; 2] {
-        [&record.primary, &record.backup].map(|member| self.slots_by_replica[&member.replica])
-    }
-
     /// Notes the lease in a message for the replica in `slot`.
     pub fn observe_message(&mut self, slot: usize, message: &PeerMessage<'_>) {
         let PeerBody::Acknowledgement(acknowledgement) = &message.body else { return };
@@ -79,17 +75,18 @@ impl World {
         }
     }
 
-    /// Returns the epoch in which the replica in `slot` is a primary that holds an unexpired lease
-    /// from its backup, and has not given it up.
+    /// Returns the epoch in which the replica in `slot` is a primary that holds unexpired leases
+    /// from a commit quorum, and has not given them up.
     fn get_authorized_epoch(&self, slot: usize) -> Option<Epoch> {
         let (replica, history) = (self.slots[slot].replica.as_ref()?, &self.slots[slot].history);
-        let backup = replica.get_peer().filter(|_| replica.get_role() == Role::Primary)?.replica;
-        let has_lease = history
-            .leases
-            .iter()
-            .any(|(follower, expiry)| *follower == backup && self.now < *expiry);
-        Some(replica.get_epoch())
-            .filter(|epoch| has_lease && history.surrendered_epoch != Some(*epoch))
+        let epoch = Some(replica.get_epoch()).filter(|_| replica.get_role() == Role::Primary)?;
+        let epochs = &self.matches[self.slots[slot].match_index].history.epoch_followers;
+        let (_, followers) = epochs.iter().rfind(|(stored_epoch, _)| *stored_epoch == epoch)?;
+        let lease_count = (history.leases.iter())
+            .filter(|(follower, expiry)| followers.contains(follower) && self.now < *expiry)
+            .count();
+        let has_quorum = lease_count + 1 >= get_commit_quorum_size(followers.len() + 1);
+        (has_quorum && history.surrendered_epoch != Some(epoch)).then_some(epoch)
     }
 
     /// Checks a packet that the replica in `slot` sends to `player`.
@@ -129,13 +126,16 @@ impl World {
         );
         let record = self.arbiter.get_record(self.slots[slot].match_index);
         let members = self.find_members(record.expect("the sender has been checked"));
-        members.into_iter().try_for_each(|member| self.check_member_holds(member, player, offset))
+        check_quorum(&members, VERIFIED_COPY_COUNT, |slot| {
+            self.check_member_holds(slot, player, offset)
+        })
     }
 
-    /// Checks the `reason` of a close packet against the log of each member.
+    /// Checks the `reason` of a close packet against the logs of the members.
     fn check_close_reason(&self, player: usize, reason: &CloseReason) -> Result<(), Violation> {
         let record = self.arbiter.get_record(self.players[player].match_index);
-        for member in self.find_members(record.expect("the sender has been checked")) {
+        let members = self.find_members(record.expect("the sender has been checked"));
+        check_quorum(&members, VERIFIED_COPY_COUNT, |member| {
             let program = &self.slots[member].process.program;
             let logged_reason =
                 program.find_session(player).and_then(|session| session.close_reason.as_ref());
@@ -152,8 +152,8 @@ impl World {
                 TrueCloseReason,
                 "player {player} is told {reason:?}, but slot {member} has logged {logged_reason:?}"
             );
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn check_sender(&mut self, slot: usize, epoch: Epoch) -> Result<(), Violation> {
@@ -184,7 +184,7 @@ impl World {
 
     /// Checks that the process in slot `member` has produced the stream of `player` from `offset` on,
     /// and has consumed its acknowledged inputs.
-    fn check_member_holds(
+    pub(super) fn check_member_holds(
         &self,
         member: usize,
         player: usize,
@@ -229,13 +229,13 @@ impl World {
         let record = self.arbiter.get_record(match_index);
         check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
         let members = self.find_members(record.expect("it has been checked"));
-        // After an abort nothing can be rolled back, so the backup, and a primary that the end names,
+        // After an abort nothing can be rolled back, so a follower, and a primary that the end names,
         // also write what only they have run. Those bytes do not count as released.
         let history = &mut self.matches[match_index].history;
         let is_final = history.is_abort_requested
             && record.is_some_and(|record| {
                 record.end.as_ref().is_some_and(|end| {
-                    members[1] == slot
+                    members[1..].contains(&slot)
                         || (members[0] == slot && end.final_replica == Some(record.primary.replica))
                 })
             });
@@ -259,10 +259,10 @@ impl World {
             P1,
             "slot {slot} wrote console output that forks from the final output"
         );
-        members.into_iter().try_for_each(|member| self.check_member_console(member))
+        check_quorum(&members, VERIFIED_COPY_COUNT, |member| self.check_member_console(member))
     }
 
-    fn check_member_console(&self, member: usize) -> Result<(), Violation> {
+    pub(super) fn check_member_console(&self, member: usize) -> Result<(), Violation> {
         let released = &self.matches[self.slots[member].match_index].history.console;
         check!(
             self.slots[member].process.program.console.starts_with(released),
@@ -272,142 +272,17 @@ impl World {
         Ok(())
     }
 
-    /// Returns whether the backup was asked to abort, and has exited in a step that the primary has been
+    /// Returns whether a follower was asked to abort, and has exited in a step that the primary has been
     /// given and has not finished, or has crashed alone. It cannot know either, so it must record the exit.
-    fn is_exit_of_aborted_backup(&self, members: [usize; 2]) -> bool {
-        let [primary, backup] = members.map(|slot| &self.slots[slot]);
-        let exit_step = backup.process.program.step;
-        backup.history.is_abort_requested
-            && backup.process.program.exit_status.is_some()
-            && (primary.process.program.step < exit_step || backup.process.program.is_crashing)
-            && exit_step <= primary.process.get_submitted_step()
-    }
-
-    /// Checks a `record` that the arbiter is about to store.
-    pub fn check_claim(
-        &mut self,
-        match_index: usize,
-        record: &MatchRecord,
-    ) -> Result<(), Violation> {
-        let (previous, members) = (self.arbiter.get_record(match_index), self.find_members(record));
-        check!(
-            previous.map_or(record.epoch == Epoch(1), |previous| {
-                record.epoch == previous.epoch.get_next()
-                    && previous.end.is_none()
-                    && self.find_members(previous).contains(&members[0])
-            }),
-            OrderedEpochs,
-            "{record:?} follows {previous:?}"
-        );
-        check!(
-            record.primary.host.name != record.backup.host.name,
-            P1,
-            "{record:?} has both members on one host"
-        );
-        for member in members {
-            self.check_member_console(member)?;
-            for player in &self.matches[match_index].players {
-                self.check_member_holds(member, *player, 0)?;
-            }
-            let history = &self.slots[member].history;
-            match record.end.as_ref().map(|end| &end.outcome) {
-                None => check!(
-                    history.completed_at.is_none() || history.is_destroyed,
-                    NoLoss,
-                    "the record names slot {member}, which has discarded itself"
-                ),
-                Some(MatchOutcome::Lost) => check!(
-                    history.is_destroyed,
-                    NoLoss,
-                    "the match is recorded as lost, but slot {member} was not destroyed"
-                ),
-                Some(MatchOutcome::Ended(status))
-                    if self.matches[match_index].history.is_abort_requested
-                        && matches!(status, ExitStatus::Aborted(_)) =>
-                {
-                    check!(
-                        !self.matches[match_index].history.has_announced_exit,
-                        P1,
-                        "the match is recorded as aborted, but a player was sent its exit status"
-                    )
-                }
-                Some(MatchOutcome::Ended(status)) => check!(
-                    self.slots[member].process.program.exit_status.as_ref() == Some(status)
-                        || (member == members[0] && self.is_exit_of_aborted_backup(members)),
-                    P1,
-                    "the match is recorded as ended, but slot {member} has not reached the exit"
-                ),
-            }
-        }
-        if let Some(end) = &record.end
-            && end.final_replica == Some(record.primary.replica)
-        {
-            let length = self.slots[members[0]].process.program.console.len() as u64;
-            check!(
-                end.artifact_lengths.is_some_and(|lengths| lengths[0] == length),
-                P1,
-                "{end:?} has the files of the primary without its {length} bytes of console output"
-            );
-        }
-        let Some(previous) = previous.filter(|_| record.end.is_none()) else { return Ok(()) };
-        let previous_members = self.find_members(previous);
-        for slot in previous_members.into_iter().filter(|slot| !members.contains(slot)) {
-            self.slots[slot].history.omitted_at = Some(self.now);
-        }
-        self.check_migration(match_index, record, previous_members)?;
-        let [primary_noise, backup_noise] = previous_members
-            .map(|slot| &self.slots[slot].process.program)
-            .map(|program| (program.noise_hash, program.damage_hash));
-        let is_in_one_rack = |it: &MatchRecord| it.primary.host.rack == it.backup.host.rack;
-        let separates_racks = !matches!(
-            previous.cause,
-            ReconfigurationCause::Start | ReconfigurationCause::Migration
-        ) && is_in_one_rack(previous)
-            && !is_in_one_rack(record)
-            && record.cause == ReconfigurationCause::Migration;
-        let state = &mut self.matches[match_index];
-        state.history.reconfiguration_count += 1;
-        // A drift may reach the output long after its fault.
-        let has_drifted =
-            record.cause == ReconfigurationCause::Drift && primary_noise != backup_noise;
-        let is_disturbed =
-            self.disturbances.ends_at.is_some() && (!state.history.is_settled || has_drifted);
-        let is_preempted = state.plan.preemption_tick.is_some()
-            && matches!(record.cause, ReconfigurationCause::Preemption);
-        check!(
-            is_disturbed || is_preempted || separates_racks,
-            NoFalseReconfiguration,
-            "epoch {} of match {match_index} has the cause {:?}",
-            record.epoch,
-            record.cause
-        );
-        Ok(())
-    }
-
-    /// Checks that a migration in `record` keeps the memory of the first of `previous_members`.
-    fn check_migration(
-        &self,
-        match_index: usize,
-        record: &MatchRecord,
-        previous_members: [usize; 2],
-    ) -> Result<(), Violation> {
-        let members = self.find_members(record);
-        let primary = &self.slots[previous_members[0]];
-        let leaving = previous_members.into_iter().find(|slot| !members.contains(slot));
-        let requested_at = leaving.and_then(|slot| self.slots[slot].history.first_migration_at);
-        // A repair that follows the seal of a migration keeps its cause, and may copy from the backup.
-        let checked_member = members[usize::from(members[0] == previous_members[0])];
-        check!(
-            record.cause != ReconfigurationCause::Migration
-                || requested_at <= Some(self.matches[match_index].history.damaged_at)
-                || primary.process.program.exit_status.is_some()
-                || self.slots[checked_member].process.program.damage_hash
-                    == primary.process.program.damage_hash,
-            VerifiedMigration,
-            "epoch {} names slot {checked_member}, whose memory differs",
-            record.epoch
-        );
-        Ok(())
+    pub(super) fn is_exit_of_aborted_follower(&self, members: &[usize]) -> bool {
+        let primary = &self.slots[members[0]].process;
+        members[1..].iter().map(|slot| &self.slots[*slot]).any(|follower| {
+            let program = &follower.process.program;
+            follower.history.is_abort_requested
+                && program.exit_status.is_some()
+                && (primary.program.step < program.step || program.is_crashing)
+                && program.step <= primary.get_submitted_step()
+        })
     }
 
     /// Checks that `refusal` does not offer a member of the epoch of `transfer` as a spare.
@@ -418,11 +293,10 @@ impl World {
     ) -> Result<(), Violation> {
         let record = self.arbiter.get_record(transfer.match_id.0 as usize);
         check!(
-            record
-                .is_none_or(|it| it.epoch != transfer.epoch
-                    || refusal != Refusal::HasSpare(it.backup.replica)),
+            record.is_none_or(|record| record.epoch != transfer.epoch
+                || record.list_followers().all(|it| refusal != Refusal::HasSpare(it.replica))),
             NoLoss,
-            "the host of the backup of epoch {} has offered it as a spare",
+            "the host of a follower of epoch {} has offered it as a spare",
             transfer.epoch
         );
         Ok(())
@@ -463,10 +337,11 @@ impl World {
     ) -> Result<(), Violation> {
         let state = &self.players[player];
         let record = self.arbiter.get_record(state.match_index).expect("players need a record");
-        let members = self.find_members(record).map(|slot| &self.slots[slot]);
-        let has_exited = members.iter().all(|slot| slot.process.program.exit_status.is_some())
-            || (record.end.is_some() && self.is_exit_of_aborted_backup(self.find_members(record)));
-        let is_lost = members.iter().all(|slot| slot.history.is_destroyed);
+        let members = self.find_members(record);
+        let exits = members.iter().flat_map(|slot| &self.slots[*slot].process.program.exit_status);
+        let has_exited = exits.count() >= VERIFIED_COPY_COUNT
+            || (record.end.is_some() && self.is_exit_of_aborted_follower(&members));
+        let is_lost = self.is_quorum_destroyed(&members);
         let silence = state.total_silence.saturating_add(self.disturbances.player_impairment_time);
         let is_justified = match reason {
             DisconnectReason::Closed(CloseReason::SessionLimit) => {

@@ -18,7 +18,7 @@ use self::interruptions::Interruptions;
 use crate::checker::{PlayerHistory, Property, Violation};
 use crate::network::get_address_index;
 use crate::program::{START_TICKS_SIGNAL, STOP_TICKS_SIGNAL};
-use crate::scenario::{Cluster, MEBIBYTE, MatchPlan, Scenario, SpareMode};
+use crate::scenario::{Cluster, MEBIBYTE, MatchPlan, Promises, Scenario, SpareMode};
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::world::World;
 
@@ -221,8 +221,10 @@ impl Fleet<'_> {
         }
         let failed_at = self.world.now;
         let find_only_survivor = |index: &usize| {
-            let hosts = get_members(&self.world, *index).map(|slot| self.world.slots[slot].host);
-            let survivor = hosts.into_iter().find(|host| host % rack_count != rack);
+            let members = get_members(&self.world, *index).into_iter();
+            let survivor = members
+                .map(|slot| self.world.slots[slot].host)
+                .find(|host| host % rack_count != rack);
             survivor.filter(|_| is_affected(&self.world, *index))
         };
         let survivors: Vec<_> = measured.iter().map(find_only_survivor).collect();
@@ -340,7 +342,14 @@ fn create_scenario(options: &FleetOptions) -> Scenario {
         ..Cluster::default()
     };
     let matches = (0..match_count).map(create_plan).collect();
-    Scenario { seed: options.seed, cluster, matches, faults: Vec::new(), defect: None }
+    Scenario {
+        seed: options.seed,
+        cluster,
+        matches,
+        faults: Vec::new(),
+        defect: None,
+        promises: Promises::default(),
+    }
 }
 
 /// Returns the heartbeats and the arbiter requests of all hosts so far.
@@ -350,7 +359,7 @@ fn count_traffic(world: &World) -> [u64; 2] {
     })
 }
 
-fn get_members(world: &World, match_index: usize) -> [usize; 2] {
+fn get_members(world: &World, match_index: usize) -> Vec<usize> {
     world.find_members(world.arbiter.get_record(match_index).expect("every match has started"))
 }
 
@@ -362,7 +371,7 @@ fn get_player_history(world: &World, match_index: usize) -> &PlayerHistory {
     &world.players[get_player(world, match_index)].history
 }
 
-/// Returns whether the ticks of both members are as `should_tick` says. If not, sends a signal at a
+/// Returns whether the ticks of all members are as `should_tick` says. If not, sends a signal at a
 /// random phase. A failover can drop that signal, so the caller repeats the call.
 fn request_ticks(world: &mut World, match_index: usize, should_tick: bool) -> bool {
     let members = get_members(world, match_index);
@@ -379,7 +388,7 @@ fn request_ticks(world: &mut World, match_index: usize, should_tick: bool) -> bo
 /// Returns whether the match is protected, and its backup knows of a ready spare on a live host.
 fn has_spare(world: &World, match_index: usize) -> bool {
     let Some(record) = world.arbiter.get_record(match_index) else { return false };
-    let [primary, _] = world.find_members(record);
+    let primary = world.find_members(record)[0];
     world.slots[primary].replica.as_ref().is_some_and(|replica| {
         replica.is_protected()
             && replica.is_spare_settled()

@@ -153,7 +153,7 @@ fn primary_can_leave_while_the_only_other_rack_is_isolated() {
         plan_fault(15_000, Primary, Fault::Migrate { destination: None }, 20_000),
     ];
     for outcome in run_variants(3, &faults, |it| it.cluster.rack_count = 2) {
-        let [first_host, _] = outcome.records[0].member_hosts;
+        let first_host = outcome.records[0].member_hosts[0];
         assert!(
             outcome.records.iter().any(|it| !it.member_hosts.contains(&first_host)),
             "the primary stays until its backup reaches the arbiter"
@@ -171,7 +171,7 @@ fn isolated_spare_is_not_copied_to_another_isolated_host() {
             run_scenario(scenario).unwrap()
         };
         let baseline = run_plan(Vec::new());
-        let member_hosts = baseline.records[0].member_hosts;
+        let member_hosts = baseline.records[0].member_hosts.clone();
         let other_hosts = (0..5).filter(|host| !member_hosts.contains(host));
         let count_page_bytes = |spare_delay_milliseconds: u64| {
             let faults = other_hosts.clone().map(|host| {

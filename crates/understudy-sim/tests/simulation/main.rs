@@ -15,12 +15,14 @@ mod new_copies;
 mod pauses;
 mod plans;
 mod players;
+mod quorum_promises;
 mod racks;
 mod reports;
 mod scenarios;
 mod spares;
 mod stalls;
 mod variants;
+mod zones;
 
 use understudy_sim::scenario::SpareMode;
 use understudy_sim::{generate_scenario, run_seeds, run_with_spinning_variant};
@@ -40,7 +42,7 @@ fn run_with_one_and_two_spares(seed: u64) {
 
 #[test]
 fn generated_scenarios_pass_all_checks() {
-    let campaign = run_seeds(0..4_000, 4);
+    let campaign = run_seeds(0..4_000, 4, generate_scenario);
     assert_eq!(campaign.failures, []);
     assert!(
         campaign.fault_count > 10_000 && campaign.reconfiguration_count > 4_000,

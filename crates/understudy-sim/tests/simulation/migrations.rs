@@ -130,9 +130,12 @@ fn migration_reaches_its_named_host_after_a_damaged_backup_is_replaced() {
         ];
         run_variants(3, &faults, enlarge_match).into_iter().map(move |outcome| (host, outcome))
     }) {
-        let [_, first_backup] = outcome.records[0].member_hosts;
-        let last_hosts = outcome.records.last().map(|record| record.member_hosts);
-        assert!(host == first_backup || last_hosts == Some([first_backup, host]), "{outcome:?}");
+        let first_backup = outcome.records[0].member_hosts[1];
+        let last_hosts = outcome.records.last().map(|record| &record.member_hosts);
+        assert!(
+            host == first_backup || last_hosts == Some(&vec![first_backup, host]),
+            "{outcome:?}"
+        );
     }
 }
 

@@ -8,6 +8,9 @@ use understudy_sim::time::MILLISECOND;
 /// The time of the first fault, at which the match is staged and its players have joined.
 pub const START: u64 = 500;
 
+/// A time at which the match has both spares.
+pub const SETTLED_TIME: u64 = 2_010;
+
 pub const ISOLATION: Fault = Fault::Network(Remote::All, Direction::Both, Impairment::PARTITION);
 
 /// Separates the target from the backup.

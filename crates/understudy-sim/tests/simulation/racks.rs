@@ -7,11 +7,8 @@ use understudy_sim::scenario::{
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, generate_scenario, run_with_spinning_variant};
 
-use crate::plans::{ISOLATION, aim_fault, plan_fault};
+use crate::plans::{ISOLATION, SETTLED_TIME, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_freeze, run_variants};
-
-/// A time at which the match has both spares.
-const SETTLED_TIME: u64 = 2_010;
 
 #[track_caller]
 fn run_in_racks(
@@ -27,9 +24,9 @@ fn run_in_racks(
         configure(scenario);
     });
     assert_each(&outcomes, |it| {
-        let mut members = it.records.iter().map(|record| record.member_hosts);
+        let mut members = it.records.iter().map(|record| &record.member_hosts);
         it.reconfiguration_count > 0
-            && members.all(|[primary, backup]| primary % rack_count != backup % rack_count)
+            && members.all(|hosts| hosts[0] % rack_count != hosts[1] % rack_count)
     });
     outcomes
 }
@@ -307,7 +304,7 @@ fn repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice() {
     let outcomes = run_variants(4, &faults, |it| {
         (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Replay);
     });
-    for [primary, backup] in outcomes.iter().map(|it| it.records[1].member_hosts) {
-        assert_ne!(primary % 3, backup % 3, "the members share a rack");
+    for hosts in outcomes.iter().map(|it| &it.records[1].member_hosts) {
+        assert_ne!(hosts[0] % 3, hosts[1] % 3, "the members share a rack");
     }
 }

@@ -305,17 +305,16 @@ fn members_that_share_a_rack_after_a_repair_are_separated() {
         })
     });
     let outcomes = outcomes.concat();
-    let is_in_one_rack =
-        |[primary, backup]: [usize; 2]| primary % RACK_COUNT == backup % RACK_COUNT;
+    let is_in_one_rack = |hosts: &[usize]| hosts[0] % RACK_COUNT == hosts[1] % RACK_COUNT;
     // The spare shares its rack with one of the two members.
     let shared_count =
-        outcomes.iter().filter(|it| is_in_one_rack(it.records[1].member_hosts)).count();
+        outcomes.iter().filter(|it| is_in_one_rack(&it.records[1].member_hosts)).count();
     assert_eq!(shared_count, outcomes.len() / 2);
     assert_each(&outcomes, |it| match &it.records[1..] {
-        [repair] => !is_in_one_rack(repair.member_hosts),
+        [repair] => !is_in_one_rack(&repair.member_hosts),
         [_, migration] => {
             migration.cause == ReconfigurationCause::Migration
-                && !is_in_one_rack(migration.member_hosts)
+                && !is_in_one_rack(&migration.member_hosts)
         }
         _ => false,
     });

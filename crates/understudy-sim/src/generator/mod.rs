@@ -1,18 +1,41 @@
 //! Derives a random scenario from a seed.
 
+mod quorum;
+
 use fastrand::Rng;
 use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 
 use crate::scenario::{
-    Cluster, Direction, Fault, Impairment, MEBIBYTE, MatchPlan, PlannedFault, Remote, Scenario,
-    SpareDamage, SpareMode, Stage, Target, Trigger,
+    Cluster, Direction, Fault, Impairment, MEBIBYTE, MatchPlan, PlannedFault, Promises, Remote,
+    Scenario, SpareDamage, SpareMode, Stage, Target, Trigger,
 };
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// The number of kinds in `generate_fault`.
 const FAULT_KIND_COUNT: u32 = 32;
 
-/// Returns the scenario of `seed`.
+/// A distribution of scenarios.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// Faults of the primary, the backup and the spare, with the promises `pair`.
+    #[default]
+    Pair,
+    /// Also zones, simultaneous crashes, and slow or lossy members, with the promises `quorum`.
+    Quorum,
+}
+
+impl Profile {
+    /// Returns the scenario of `seed` in this profile.
+    pub fn generate_scenario(self, seed: u64) -> Scenario {
+        let mut scenario = generate_scenario(seed);
+        if self == Self::Quorum {
+            quorum::extend_scenario(&mut scenario);
+        }
+        scenario
+    }
+}
+
+/// Returns the scenario of `seed` in [`Profile::Pair`].
 pub fn generate_scenario(seed: u64) -> Scenario {
     // The scenario and its run draw from different sequences.
     let random = &mut Rng::with_seed(!seed);
@@ -79,7 +102,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if random.u8(..16) == 0 {
         faults.extend(generate_latent_damage(random, time, host_count));
     }
-    Scenario { seed, cluster, matches, faults, defect: None }
+    Scenario { seed, cluster, matches, faults, defect: None, promises: Promises::Pair }
 }
 
 fn choose_item<T: Copy, const COUNT: usize>(random: &mut Rng, items: [T; COUNT]) -> T {
@@ -251,7 +274,7 @@ fn generate_impairment(random: &mut Rng) -> Impairment {
         duplication: choose_item(random, [0.0, 0.1, 0.5]),
         delay: choose_item(random, [0, 0, 0, 20, 60, 150]) * MILLISECOND,
         jitter: sample_logarithmic(random, MILLISECOND, 600 * MILLISECOND),
-        drops_heartbeats: false,
+        ..Impairment::default()
     }
 }
 
