@@ -1,0 +1,12 @@
+//! Exhaustive checks of the quorum protocol, and of the need for each of its rules.
+//!
+//! Rule numbers refer to `journal/quorum-model.md`. The ignored tests have bounds too large for CI.
+
+mod clocks;
+mod data_loss;
+mod execution;
+mod players;
+mod replica_set;
+mod replication;
+mod search;
+mod vote;

@@ -1,0 +1,114 @@
+# The model of the quorum protocol
+
+## Problem
+
+The quorum protocol was designed with two C++ models, one of the log (rules 1 to 12) and one of drift (17 to 21). They ran apart, and omitted
+progress, clocks, players, hand-overs, ends and an arbiter that loses its data. The two-member protocol had needed many fixes in exactly those
+areas. So all of it was modelled before the switch, in `crates/understudy-sim/tests/quorum_model`.
+
+## The rules
+
+A **commit quorum** is three members, or both of two. A **seal quorum** is a set that intersects each commit quorum. A primary is **active** once it has
+finished rules 8 and 9. A digest entry is **binding** until it is void. The last column has the variants that the tests show to fail.
+
+| | Log, takeover and members | Variants |
+|---|---|---|
+| 1 | A record names an epoch, a primary and two to four members. No identifier is used twice | `ReuseIdentifier` |
+| 2 | Entries commit on a commit quorum, and a takeover needs a seal quorum | `CommitOnTwoOfThree`, `CommitOnTwoOfFour`, `SealOneOfFour` |
+| 3 | Messages of an earlier epoch are rejected. A primary stops when it learns of a later one | `AcceptEarlierEpoch` |
+| 4 | A follower compares epoch and index, and drops a suffix that conflicts | `MatchByIndex` |
+| 5 | Sending needs the leases of a commit quorum | `SendWithoutLease`, `SendWithOneLease` |
+| 6 | A takeover begins with a claim, which raises the epoch and leaves the members unchanged | `RemovePrimaryInTakeover` |
+| 7 | A claim compares the revision. Its failure tells the sender the record | `CompareEpochOnly`, `IgnoreRecordWhileFrozen` |
+| 8 | The winner seals a seal quorum, and waits until their leases have expired | `SkipLeaseWait` |
+| 9 | It adopts the log whose last entry has the highest epoch, and the longest of those | `AdoptOwnLog`, `AdoptLongestLog` |
+| 10 | Nothing is released before its start entry commits | `ReleaseBeforeStartEntry` |
+| 11 | The primary changes the members once a commit quorum of the new set holds the start entry and all committed entries. The old set need not answer | `ChangeBeforeCatchUp`, `ChangeBeforeStartEntry`, `RequireOldQuorumForChange` |
+| 12 | While the outcome of that claim is unknown, each quorum is one of both sets | `CommitOnOldMembers`, `CommitOnNewMembers`, `LeaseFromOldMembers`, `AbandonChange` |
+| 13 to 15 | Policy: who claims when, when a silent member is removed, and who runs uncommitted records. The models permit any policy | |
+| 16 | An agent that gives a player a route tells the members its epoch | `RouteWithoutNotice` |
+
+| | Execution | Variants |
+|---|---|---|
+| 17 | Output leaves once a digest entry has committed, and the verifier that it names has confirmed it | `ReleaseUnverified`, `ReleaseBeforeDigestCommit` |
+| 18 | An adopted digest entry binds the successor. It is void if its author never released it, or its verifier never confirmed it | `IgnoreAdoptedDigests`, `NeverVoid`, `VoidByMajority` |
+| 19 | A process that ran a dropped record is discarded | `KeepProcess` |
+| 20 | A process that has reproduced a binding entry of its own log loads only a snapshot with that result | `OverwriteReproduced` |
+| 21 | A snapshot is used once a second replica has matched it | `CopyUncertified` |
+| 22 | In a dispute the first two equal digests win, but never against an adopted binding entry | `OutvoteAdoptedDigest` |
+| 23 | Otherwise all members must have reported or timed out. Then one of two preempted members wins, or else the primary. It is copied, and the match is marked as undecided | `DecideOnTwoPreemptions`, `DecideOnTie` |
+| 37 | A change of members needs the primary and a follower of the new set to have reproduced the binding entries. Voids count like the start entry in rule 11. During the change, a verifier is in both sets | `ChangeByUnverifiedPrimary`, `ChangeWithoutVerifiedFollower`, `ChangeBeforeVoidIsHeld`, `VerifyOnLeavingMember`, `VerifyOnLearner` |
+| 38 | A replica reports for rule 18 once it has left the epoch of the entry, and remembers across snapshots what it confirmed. The reports of the sealed members take effect with the start entry | `VoidWithoutSeal`, `ForgetConfirmations`, `VoidAfterStartEntry` |
+
+| | Hand-overs, leases and ends | Variants |
+|---|---|---|
+| 24 | A hand-over is a takeover by a member. Anybody may send its claim, and the primary plays on until it learns the result | `HandOverToLearner` |
+| 25 | An active primary that has stopped for good may return its leases. That voids the grants for its epoch and all earlier ones | `SendAfterLeaseReturn`, `VoidLaterGrants`, `ReturnLeasesWhileSealing` |
+| 26 | A lease runs from its request. The grantor adds the margin for clock rates, and keeps its latest deadline. The winner may wait out the remainder from the answer to its seal, with no further margin | `TimeLeaseFromGrant`, `OmitRateMargin`, `OverwriteDeadline`, `TimeWaitFromSeal`, `StopClockInPause` |
+| 27 | An exit is recorded once its step is committed and verified, by anybody who knows that, on any revision | `RecordUncommittedExit` |
+| 28 | Only the active primary of the record's epoch records a stop with a final step, which covers its committed and its adopted entries. It releases nothing after sending that claim. The files are those of a process that has reproduced that step | `StopWithoutTakeover`, `StopAtCommitIndex`, `RetryStopInLaterEpoch`, `ResumeAfterStopClaim` |
+| 29 | A stop that reaches neither that primary nor a seal quorum names no final step | `StopWithoutTakeover` |
+| 30 | A loss is recorded if neither the active primary nor a seal quorum survives. It names no final step | `RecordLossWithActivePrimary` |
+
+| | An arbiter that loses its data | Variants |
+|---|---|---|
+| 31 | The content of the arbiter has an identity, which is replaced after a rollback. No claim is stored on a record that was written under an earlier identity | `ClaimOnStaleRecord`, `OmitWitnessKey`, `KeepContent`, `KeepBase`, `AcceptEarlierContent` |
+| 32 | An active primary with a stale record asks its followers to **close** the generation. A closed replica ignores later epochs of that generation, except their appends. It reopens on a later epoch or a return of leases. The primary stops and returns its leases if rejections leave it no quorum, or an append deposes it | `AnswerSealWhileClosed`, `CloseForEarlierEpoch`, `IgnoreAppendsWhileClosed`, `NeverAbandonClosing`, `KeepLeasesWhenDeposed` |
+| 33 | Once a commit quorum has closed, the primary moves to the next generation without returning leases, and then writes its record | `AdvanceWithoutQuorum`, `CloseOldMembersOnly`, `ReturnLeasesOnAdvance`, `RewriteWithNextEpoch` |
+| 34 | That write is valid under one identity. Another identity needs another generation | `RewriteUnderAnyIdentity` |
+| 35 | If the primary has claimed a stop, the new record contains it. A stored end may be written again at any time | `RewriteWithoutEnd` |
+| 36 | The bound: the identity must be replaced before the first claim after a rollback | `ClaimOnStaleRecord` |
+
+## What the models changed
+
+Rules 1 to 12 held as designed, and the port has exactly the state counts of the C++ model for all eight bounds that it asserts.
+P is the first primary below, and A to C are the other replicas.
+
+**Drift and membership do not compose by themselves (rule 37).** A damaged P appends a digest entry with the verifier A, and removes A, which is slow.
+P crashes. Nobody is left to void the entry or to reproduce it, so one faulty host has lost the match. I foresaw that, and the first two conditions. The search added the third:
+A takes over, voids the entry on the report of P, and removes P before B holds the void. The crash of A then leaves B bound by it.
+
+**Voids belong in the start entry (rule 38).** I first made each void a later entry. With three epochs, P appends an entry that A confirms and nobody releases. A damaged B takes over without it,
+and overwrites A in an undecided vote. P takes over again, replicates its old entry, and crashes before it has voided it.
+
+**Rule 20 protected too little.** It covered a process that had confirmed or released a step. The follower on which rule 37 relies may have done neither, so the rule now looks at
+the log of the process, and needs no flag. With that, a condition that I had added to rule 23 became needless: no violation follows if a primary is copied before it has reproduced its binding entries.
+That stays as policy.
+
+**A majority must yield to a binding entry (rule 22).** A damaged P wins an undecided vote, is copied to A, and dies after A has confirmed. Only A can continue, and the intact B and C outvote it for ever.
+
+**My first rule for generations deadlocked twice (rule 32).** It said that a closed replica refuses the seals of its generation for ever.
+
+1. Found while writing the model, and kept as `NeverAbandonClosing`: the claim of A is stored, and the reply is late. B has read the new epoch, so it rejects P. The arbiter loses its data, and A closes for P. Among three members, P now lacks
+   a quorum and A cannot seal, although all are alive. So closing became a grant without expiry, which the return of leases ends.
+2. Found by the search: P is deposed by an append while it closes, and so never abandons. A closed claimant of a still later epoch stays closed.
+
+**Generations need no clock.** The design asked for fresh leases. The acknowledgements of the request to close prove all that is needed, so the model has no lease there.
+
+**A rollback that nobody has reported can fork a match, and no protocol prevents it (rule 36).** P and C are cut off. A and B take over, and remove them. The arbiter rolls back, and P claims the members P and C.
+To P this is the death of A and B, which P6 obliges it to survive. The seal is no defence either, since two removed members of four are a seal quorum. Witness keys close the window at the first request of an agent that lost a write.
+A second rollback can undo the new identity, and opens the window again. For the same reason, an unchanged identity does not prove that a missing record was removed; that needs a stored trace of the removal (reasoned, not modelled).
+
+**An active primary survives alone (rule 30).** Rule 11 needs no quorum of the old members, so it survives three deaths of four. Raft's joint consensus, which needs both, stalls after two (`RequireOldQuorumForChange`).
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Search engine | stateright, as for the two-member model. About 0.4 to 1 million states a second on four threads | A port of the C++ search, which stores exact states. stateright stores 64-bit fingerprints, and the equal counts show that none collided there |
+| Progress | In each state, for each set of crashes, a nested search over the actions for which the protocol gives a replica a reason. One takeover and one change must suffice | stateright's `eventually`, which misses violations at joins and cycles. A predicate on the logs alone, which is kept for P6 but saw none of the stalls above |
+| Hand-over | An ordinary takeover, so it has no state of its own | Stopping the primary before the claim, which freezes the match in an outage of the arbiter |
+| Stop of a frozen match | By the active primary, after a takeover if necessary | By any member (`StopWithoutTakeover`): its log can lack released steps |
+| One model or several | Log, ends and generations share one. Execution has its own, with a takeover as one action | One for all. Execution alone already has tens of millions of states |
+
+## State counts
+
+Each test prints its counts with `--nocapture`.
+
+## Not modelled
+
+- More than one step in the execution model, and damage to memory that no digest shows. A certified snapshot stands for the comparison of whole states.
+- Execution together with ends or generations. The execution model only checks that the released digest binds each later primary, on which rule 28 relies.
+- That a real scheduler takes the actions which the nested search finds, and how long they take.
+- The operator's recovery of a match with a stale record and no primary, and what becomes of pools, allocations and revoked tokens.
+- Results on disks, and the transport of updates to players.
