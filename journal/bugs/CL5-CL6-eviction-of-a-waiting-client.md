@@ -19,3 +19,5 @@ A closed client of another host with over 256 KiB unread keeps it until the prog
 
 **What remains.** The proxy cannot see a socket of another network namespace, and still evicts such a half-closed client. Never evicting it would bring back [NS10](NS10-exited-tcp-client.md).
 `a_half_closed_client_of_another_host_is_not_evicted` is expected to fail.
+
+**Later.** [Half-closed sessions](../half-closed-sessions.md) replaced the eviction of TCP clients, the lookup of their sockets and the timeout of their uploads, and the tests of those.

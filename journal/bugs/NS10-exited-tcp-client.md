@@ -11,3 +11,5 @@ keepalive. Keepalive alone was rejected, since Linux answers it for 60 s after a
 **Tests.** `evicts_a_tcp_client_only_once_it_is_half_closed_and_idle`, `fails_at_a_reset_that_follows_the_end_of_the_inputs`.
 
 **Cost.** A half-closed client that waits for a slow answer is reset if another client needs its session.
+
+**Later.** [Half-closed sessions](../half-closed-sessions.md) replaced the eviction of TCP clients, the lookup of their sockets and the timeout of their uploads, and the tests of those.

@@ -19,3 +19,5 @@ QC5: a snapshot can hold about 1.5 MiB for a gateway, and a slow gateway is not 
 **What remains of QC3.** The match cannot take an upload beyond 6 MiB, at its input limit, or on a primary of 0.2.0. A write after 30 s without a read then still cuts it.
 Without that timeout, a program that only writes would never get an error (`a_program_that_only_writes_learns_of_a_close_behind_an_unflushed_upload`): the protocol reports a failed direction only by the leave.
 `an_upload_that_the_primary_cannot_take_outlasts_a_late_write` is expected to fail.
+
+**Later.** [Half-closed sessions](../half-closed-sessions.md) replaced the eviction of TCP clients, the lookup of their sockets and the timeout of their uploads, and the tests of those.

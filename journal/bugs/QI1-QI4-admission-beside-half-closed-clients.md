@@ -15,3 +15,5 @@
 `a_closed_client_is_not_evicted_while_it_resends_unlogged_inputs_to_a_new_primary`, `the_accept_delay_includes_the_time_in_the_accept_queue_since_the_last_admission`.
 
 **Cost.** Beside a half-closed client, a refusal takes 10 s. In a freeze of over 10 s at the session limit, every client that has waited that long stops waiting, instead of one in each 10 s.
+
+**Later.** [Half-closed sessions](../half-closed-sessions.md) replaced the eviction of TCP clients, the lookup of their sockets and the timeout of their uploads, and the tests of those.

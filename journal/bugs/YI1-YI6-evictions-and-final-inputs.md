@@ -46,3 +46,5 @@ the server read a part of each, and the rest never reached its `SO_RCVLOWAT`. Th
 **Limit.** `FIONREAD` and a non-blocking peek do not say how much the program needs. Beyond the total, 64 connections that it examines in that way and never reads still take these reservations.
 Without the bound of 64, 700 such connections held 161 MiB, against at most 133 MiB with it, and each further one adds a window. That was tried and dropped, since it brings back WI2.
 `a_request_arrives_whole_beside_connections_that_are_only_peeked_at` is expected to fail.
+
+**Later.** [Half-closed sessions](../half-closed-sessions.md) replaced the eviction of TCP clients, the lookup of their sockets and the timeout of their uploads, and the tests of those.

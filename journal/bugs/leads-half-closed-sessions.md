@@ -20,3 +20,5 @@ the accept queue for TCP, and the sources of the last 2 s for UDP. Leaving witho
 
 **What remains.** A proxy cannot evict the sessions of another. It also keeps a session whose upload is still in its socket, since the eviction would cut that.
 TCP keepalive ends both if the client has exited.
+
+**Later.** [Half-closed sessions](../half-closed-sessions.md) replaced the eviction of TCP clients, the lookup of their sockets and the timeout of their uploads, and the tests of those.

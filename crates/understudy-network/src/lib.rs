@@ -4,7 +4,6 @@
 pub mod accept;
 pub mod datagram;
 pub mod link;
-pub mod peer_socket;
 pub mod send_queue;
 pub mod socket_drops;
 mod socket_option;

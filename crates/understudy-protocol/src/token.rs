@@ -147,6 +147,21 @@ impl TokenClaims {
         ports.filter(move |(_, index)| port_mask >> index & 1 == 1).map(|(&port, _)| port)
     }
 
+    /// Returns the number of half-closed TCP sessions that a player may have beyond its session limit.
+    pub fn get_max_half_closed_count(&self) -> usize {
+        const MIN_HALF_CLOSED_COUNT: usize = 16;
+        let session_limit = self.session_limit as usize;
+        let remaining_count = crate::player::MAX_SESSION_COUNT.saturating_sub(session_limit);
+        session_limit.max(MIN_HALF_CLOSED_COUNT).min(remaining_count)
+    }
+
+    /// Returns whether a player with `session_count` sessions, of which `half_closed_count` are half-closed,
+    /// may have another.
+    pub fn admits_session(&self, session_count: usize, half_closed_count: usize) -> bool {
+        let exempt_count = half_closed_count.min(self.get_max_half_closed_count());
+        session_count.saturating_sub(exempt_count) < self.session_limit as usize
+    }
+
     /// Returns whether the token admits no new session at `wall_time`.
     pub fn has_expired(&self, wall_time: WallTime) -> bool {
         wall_time.0 >= self.expires_at.0 & !PORT_MASK_FLAG

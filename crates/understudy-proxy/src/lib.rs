@@ -2,6 +2,7 @@
 //!
 //! The proxy belongs on the player's side: its own traffic with local clients is not protected.
 
+mod admission;
 mod catch_up;
 mod input_queue;
 mod input_schedule;

@@ -66,8 +66,6 @@ pub(crate) struct UdpListener {
     /// The same for their queued inputs.
     pub(crate) queued_input_bytes: usize,
     pub(crate) next_eviction_at: HostTime,
-    /// The latest datagram of each source that waits for a session. Beyond `MAX_SESSION_COUNT`, none is added.
-    pub(crate) waiting_sources: HashMap<SocketAddr, HostTime>,
     pub(crate) input_schedule: InputSchedule,
     /// The time of the next read, while datagrams do not wake the worker.
     next_read_at: Option<HostTime>,
@@ -131,7 +129,6 @@ impl Listener {
                     queued_update_bytes: 0,
                     queued_input_bytes: 0,
                     next_eviction_at: HostTime(0),
-                    waiting_sources: HashMap::default(),
                 };
                 (listener.socket.local_addr()?, ListenerSocket::Udp(Box::new(listener)))
             }
@@ -175,12 +172,6 @@ impl Listener {
 
     pub(crate) fn has_closing_session(&self) -> bool {
         self.forwarding.token.has_closing_session(self.forwarding.port)
-    }
-
-    /// Returns whether the TCP sessions of another port count against the same limit.
-    pub(crate) fn has_other_tcp_port(&self) -> bool {
-        (self.forwarding.token.list_ports().into_iter())
-            .any(|port| port.transport == Transport::Tcp && port != self.forwarding.port)
     }
 
     pub(crate) fn create_connection(

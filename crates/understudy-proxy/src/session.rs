@@ -1,28 +1,21 @@
 //! One local client and its session with a match.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use understudy_client::{CloseReason, Connection, DisconnectReason, Event, Transport};
+use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::HostTime;
 
+use crate::admission::Admission;
 use crate::catch_up::CatchUpPacer;
 use crate::input_queue::InputQueue;
 use crate::listener::UdpListener;
-use crate::table::EVICTION_SILENCE;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
-use crate::tokens::{ClosingGuard, SessionPermit};
 
 /// The datagrams of a client whose session has failed are dropped for this long, so that they do not
 /// each cause a new join.
 const REJOIN_DELAY: Duration = Duration::from_secs(1);
-
-/// A TCP session that has been closing for this long no longer delays the eviction of a silent one. It
-/// outlasts a failover.
-pub(crate) const CLOSING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The state of a local UDP client.
 pub(crate) struct UdpPeer {
@@ -60,12 +53,7 @@ pub(crate) enum Peer {
 pub(crate) struct Session {
     pub(crate) connection: Connection,
     /// Absent once the connection is over.
-    pub(crate) permit: Option<SessionPermit>,
-    /// Present while the client is silent.
-    pub(crate) eviction_flag: Option<Arc<AtomicBool>>,
-    /// When a TCP session began to close.
-    pub(crate) closing_start: Option<HostTime>,
-    pub(crate) closing_guard: Option<ClosingGuard>,
+    pub(crate) admission: Option<Admission>,
     pub(crate) listener_index: usize,
     pub(crate) source: SocketAddr,
     pub(crate) peer: Peer,
@@ -74,50 +62,17 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Offers the permit of a silent UDP client or an idle half-closed TCP client to the other listeners, and
-    /// leaves if one has asked for it.
-    pub(crate) fn check_eviction(&mut self, now: HostTime) {
-        let (transport, idle_start) = match &self.peer {
-            Peer::Udp(peer) => (Transport::Udp, peer.last_input_at),
-            Peer::Tcp(peer) => (Transport::Tcp, peer.get_departure_time(now, &self.connection)),
-            // An evicted session keeps its offer until it has left, so that no other is asked.
-            Peer::Detached if self.permit.is_some() => return,
-            Peer::Detached => (Transport::Tcp, now),
-        };
-        match self.permit.as_ref().filter(|_| now - idle_start >= EVICTION_SILENCE) {
-            Some(permit) => {
-                let flag =
-                    self.eviction_flag.get_or_insert_with(|| permit.offer_eviction(transport));
-                if flag.load(Ordering::Relaxed) {
-                    self.evict_client(now);
-                }
-            }
-            None => self.eviction_flag = None,
+    /// Does what the session has offered to a client at the session limit, if one has asked for it.
+    pub(crate) fn fulfill_offer(&mut self, now: HostTime) {
+        if let Some(admission) = &mut self.admission {
+            admission.fulfill_offer(now, &self.peer, &mut self.connection);
         }
     }
 
-    /// Leaves the match, and resets a TCP client.
-    pub(crate) fn evict_client(&mut self, now: HostTime) {
-        if let Peer::Tcp(_) = self.peer {
-            self.peer = Peer::Detached;
-        }
-        self.connection.close(now);
-    }
-
-    /// Tells the other listeners whether this TCP session is about to return its permit.
-    pub(crate) fn update_closing_guard(&mut self, now: HostTime) {
-        let is_closing = match &self.peer {
-            Peer::Udp(_) => false,
-            Peer::Tcp(peer) => peer.is_closing(),
-            Peer::Detached => true,
-        };
-        let is_awaited =
-            is_closing && now - *self.closing_start.get_or_insert(now) < CLOSING_TIMEOUT;
-        match self.permit.as_ref().filter(|_| is_awaited) {
-            Some(permit) => {
-                _ = self.closing_guard.get_or_insert_with(|| permit.create_closing_guard())
-            }
-            None => self.closing_guard = None,
+    /// Tells all workers how the session counts against the limit, and what it offers.
+    pub(crate) fn publish_state(&mut self, now: HostTime) {
+        if let Some(admission) = &mut self.admission {
+            admission.publish_state(now, &self.peer, &self.connection);
         }
     }
 
@@ -219,8 +174,7 @@ mod tests {
     use super::*;
     use crate::listener::Listener;
     use crate::table::SessionTable;
-    use crate::table::tests::create_half_closed_sessions;
-    use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
+    use crate::tokens::tests::{UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
 
     /// Gives `connection`, whose key is `key`, one packet with `update_count` updates of one byte.
@@ -254,25 +208,6 @@ mod tests {
     }
 
     #[test]
-    fn a_half_closed_client_is_not_idle_during_a_freeze() {
-        let (token, salt, start) = (create_token(1, 1, 1), [0; 16], HostTime(0));
-        let key = SessionKey::derive_key(&token.secret, &salt);
-        let mut table = create_half_closed_sessions(start, &SharedToken::new(token.clone()), 1);
-        let session = &mut table.sessions[0];
-        let options =
-            understudy_client::ConnectOptions { port: Some(TCP_PORT), ..Default::default() };
-        session.connection = Connection::new(start, token, &options, salt).unwrap();
-        session.connection.finish_input().unwrap();
-        receive_updates(start, &mut session.connection, &key, 0);
-        for now in (0..50).map(|index| start + index * Duration::from_millis(100)) {
-            session.check_eviction(now);
-            assert!(session.eviction_flag.is_none(), "{now:?}");
-            session.forward_data(now, None, Duration::MAX, &mut [0; SEGMENT_BYTES]);
-            while session.connection.poll_transmit(now, &mut [0; MAX_PACKET_BYTES]).is_some() {}
-        }
-    }
-
-    #[test]
     fn a_udp_client_is_not_silent_during_a_freeze() {
         let (token, salt, start) = (create_token(1, 1, 1), [0; 16], HostTime(0));
         let key = SessionKey::derive_key(&token.secret, &salt);
@@ -287,12 +222,13 @@ mod tests {
         session.connection = Connection::new(start, token, &options, salt).unwrap();
         receive_updates(start, &mut session.connection, &key, 0);
         for now in (0..100).map(|index| start + index * Duration::from_millis(100)) {
-            session.check_eviction(now);
+            session.publish_state(now);
             let (idle_timeout, buffer) = (Duration::from_secs(5), &mut [0; SEGMENT_BYTES]);
             session.forward_data(now, listener.get_udp_listener(), idle_timeout, buffer);
             while session.connection.poll_transmit(now, &mut [0; MAX_PACKET_BYTES]).is_some() {}
             assert!(
-                session.eviction_flag.is_none() && session.connection.accepts_inputs(),
+                !listener.forwarding.token.request_room(UDP_PORT)
+                    && session.connection.accepts_inputs(),
                 "{now:?}"
             );
         }

@@ -4,48 +4,72 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::SystemTime;
 
-use understudy_client::{ConnectToken, Port, Transport};
+use understudy_client::{ConnectToken, Port};
 use understudy_protocol::player::MAX_SESSION_COUNT;
 use understudy_protocol::time::WallTime;
 
 /// Counts one session against the limit of its player id until it is dropped.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct SessionPermit(Arc<Mutex<PermitOffers>>);
+pub(crate) struct SessionPermit(Arc<PlayerSessions>);
 
-/// The sessions of a player id that can make room for another.
+/// What all workers know about the sessions of a player id.
 #[derive(Debug, Default)]
-struct PermitOffers {
-    /// The flags of the silent sessions, oldest first. Dropped ones are removed when another is added.
-    eviction_flags: Vec<Weak<AtomicBool>>,
-    /// The same for the idle TCP sessions whose clients have ended their streams.
-    half_closed_flags: Vec<Weak<AtomicBool>>,
-    /// The original of the guards of the closing sessions.
-    closing_guard: ClosingGuard,
+struct PlayerSessions {
+    /// The flags of the sessions that offer each kind of [`Offer`], oldest first. Dropped ones are removed
+    /// when another is added.
+    offers: Mutex<[Vec<Weak<AtomicBool>>; 2]>,
+    /// The sessions in each [`SessionState`].
+    counters: [Arc<()>; 3],
 }
 
-/// Tells all workers that a session is about to return its permit, until it is dropped.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct ClosingGuard(Arc<()>);
+/// What a session can do for a client that waits at the session limit.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Offer {
+    /// A silent UDP session leaves.
+    Eviction,
+    /// A TCP session under back-pressure reads on, in search of a FIN.
+    ReadAhead,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum SessionState {
+    /// The session is about to make room for another.
+    Closing,
+    /// The primary counts it against the limit of half-closed sessions.
+    HalfClosed,
+    ReadingAhead,
+}
+
+/// Counts a session as in a [`SessionState`] until it is dropped.
+#[derive(Debug)]
+pub(crate) struct StateGuard(#[expect(dead_code, reason = "only its count is read")] Arc<()>);
 
 impl SessionPermit {
-    fn lock_offers(&self) -> MutexGuard<'_, PermitOffers> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_offers(&self) -> MutexGuard<'_, [Vec<Weak<AtomicBool>>; 2]> {
+        self.0.offers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns a flag that any worker sets if it needs this permit. Dropping it withdraws the offer.
-    pub(crate) fn offer_eviction(&self, transport: Transport) -> Arc<AtomicBool> {
-        let (flag, mut offers) = (Arc::default(), self.lock_offers());
-        let flags = match transport {
-            Transport::Udp => &mut offers.eviction_flags,
-            Transport::Tcp => &mut offers.half_closed_flags,
-        };
+    /// Returns a flag that any worker sets to accept `offer`. Dropping it withdraws the offer.
+    pub(crate) fn create_offer(&self, offer: Offer) -> Arc<AtomicBool> {
+        let (flag, flags) = (Arc::default(), &mut self.lock_offers()[offer as usize]);
         flags.retain(|flag| flag.strong_count() > 0);
         flags.push(Arc::downgrade(&flag));
         flag
     }
 
-    pub(crate) fn create_closing_guard(&self) -> ClosingGuard {
-        self.lock_offers().closing_guard.clone()
+    /// Accepts the `max_count` oldest offers of a kind, and returns whether there is one.
+    fn accept_offers(&self, offer: Offer, max_count: usize) -> bool {
+        let offers = self.lock_offers();
+        let flags = offers[offer as usize].iter().filter_map(Weak::upgrade).take(max_count);
+        flags.map(|flag| flag.store(true, Ordering::Relaxed)).count() > 0
+    }
+
+    pub(crate) fn enter_state(&self, state: SessionState) -> StateGuard {
+        StateGuard(self.0.counters[state as usize].clone())
+    }
+
+    pub(crate) fn count_sessions(&self, state: SessionState) -> usize {
+        Arc::strong_count(&self.0.counters[state as usize]) - 1
     }
 }
 
@@ -116,46 +140,31 @@ impl SharedToken {
         player_ids.filter(|&id| valid_ids.clone().all(|valid_id| valid_id != id)).collect()
     }
 
-    /// Returns the first result of `inspect_offers` among the valid tokens for `port`.
-    fn find_offer<T>(
-        &self,
-        port: Port,
-        inspect_offers: impl Fn(&PermitOffers) -> Option<T>,
-    ) -> Option<T> {
+    /// Returns whether `predicate` holds for the permit of a valid token for `port`.
+    fn has_permit(&self, port: Port, predicate: impl Fn(&SessionPermit) -> bool) -> bool {
         let wall_time = WallTime::from(SystemTime::now());
         (self.lock_entries().iter())
             .filter(|it| it.token.ports.contains(&port) && !it.token.claims.has_expired(wall_time))
-            .find_map(|entry| inspect_offers(&entry.permit.lock_offers()))
+            .any(|entry| predicate(&entry.permit))
     }
 
     /// Returns whether a session, of any listener, is about to make room for one on `port`.
     pub(crate) fn has_closing_session(&self, port: Port) -> bool {
-        self.find_offer(port, |it| (Arc::strong_count(&it.closing_guard.0) > 1).then_some(()))
-            .is_some()
+        self.has_permit(port, |permit| permit.count_sessions(SessionState::Closing) > 0)
     }
 
-    /// Asks up to `session_count` half-closed sessions, of any listener, to make room on `port`. Returns whether
-    /// there is one. Until those have left, a repeated call selects them again.
-    pub(crate) fn evict_half_closed_sessions(&self, port: Port, session_count: usize) -> bool {
-        let set_flags = |offers: &PermitOffers| {
-            let flags = offers.half_closed_flags.iter().filter_map(Weak::upgrade);
-            let mut result = None;
-            for flag in flags.take(session_count) {
-                flag.store(true, Ordering::Relaxed);
-                result = Some(());
-            }
-            result
-        };
-        self.find_offer(port, set_flags).is_some()
+    /// Asks sessions of any listener to make room on `port`, and returns whether one may. A silent UDP
+    /// session leaves only if no TCP session can read ahead. A repeated call selects the same ones.
+    pub(crate) fn request_room(&self, port: Port) -> bool {
+        self.has_permit(port, |it| it.accept_offers(Offer::ReadAhead, usize::MAX))
+            // A session that has just begun to read ahead has withdrawn its offer.
+            || self.has_closing_session(port)
+            || self.evict_silent_session(port)
     }
 
-    /// The same for one session, which is a silent UDP session unless one is half-closed.
-    pub(crate) fn request_eviction(&self, port: Port) -> bool {
-        if self.evict_half_closed_sessions(port, 1) {
-            return true;
-        }
-        let flag = self.find_offer(port, |it| it.eviction_flags.iter().find_map(Weak::upgrade));
-        flag.inspect(|flag| flag.store(true, Ordering::Relaxed)).is_some()
+    /// Asks one silent UDP session, of any listener, to make room on `port`. Returns whether there is one.
+    pub(crate) fn evict_silent_session(&self, port: Port) -> bool {
+        self.has_permit(port, |it| it.accept_offers(Offer::Eviction, 1))
     }
 
     /// Returns the token for a new session on `port`. If none has capacity, the match refuses the join.
@@ -169,7 +178,9 @@ impl SharedToken {
 impl Entry {
     fn has_capacity(&self) -> bool {
         let session_count = Arc::strong_count(&self.permit.0) - 1;
-        session_count < MAX_SESSION_COUNT.min(self.token.claims.session_limit as usize)
+        let half_closed_count = self.permit.count_sessions(SessionState::HalfClosed);
+        session_count < MAX_SESSION_COUNT
+            && self.token.claims.admits_session(session_count, half_closed_count)
     }
 }
 
@@ -195,6 +206,7 @@ fn select_entry(entries: &[Entry], port: Port) -> &Entry {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use understudy_client::Transport;
     use understudy_protocol::ids::MatchId;
 
     use super::*;

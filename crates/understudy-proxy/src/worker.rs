@@ -24,7 +24,7 @@ use understudy_protocol::time::HostTime;
 use crate::catch_up::PACING_INTERVAL;
 use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session};
-use crate::table::{EVICTION_SILENCE, SessionTable};
+use crate::table::SessionTable;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
 use crate::timers::Timers;
 
@@ -40,15 +40,11 @@ const STOP_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// At the session limit, a TCP client waits this long for a session that is closing. It outlasts an eviction.
+/// At the session limit, a TCP client waits this long for a session that may make room.
 const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
-/// The time in which a client of the same listener that has exited becomes idle and is evicted.
-const LOCAL_EVICTION_TIMEOUT: Duration =
-    EVICTION_SILENCE.saturating_add(Duration::from_millis(500));
-
-/// The time in which the worker of another listener notices a close that preceded a connection.
+/// The time in which the worker of any listener notices a close that preceded a connection.
 const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(100);
 
 /// The time between two checks of the send queue of an ended session. No event reports its progress.
@@ -371,17 +367,11 @@ impl Worker {
         }
         if !has_capacity
             && now - accepted_at < MAX_ACCEPT_DELAY
-            && let client_count = 1 + count_queued_connections(tcp_listener).unwrap_or(0)
-            && let has_local_candidate = self.table.make_room_for_tcp_client(now, index, client_count)
-            // A local candidate that is not leaving after `LOCAL_EVICTION_TIMEOUT` is still active.
-            && let needs_other_listener = (!has_local_candidate || now - accepted_at >= LOCAL_EVICTION_TIMEOUT && self.table.count_leaving_sessions(index) == 0)
-            && ((needs_other_listener && token.evict_half_closed_sessions(port, client_count))
-                || has_closing_session
-                || (now - accepted_at < CLOSE_DETECTION_DELAY && listener.has_other_tcp_port())
-                || (needs_other_listener && token.request_eviction(port))
-                || has_local_candidate)
+            && (has_closing_session
+                || now - accepted_at < CLOSE_DETECTION_DELAY
+                || token.request_room(port))
         {
-            listener.arrival_times.resize(client_count - 1, now);
+            listener.arrival_times.resize(count_queued_connections(tcp_listener).unwrap_or(0), now);
             listener.waiting_client = Some((stream, source, accepted_at));
             self.listener_timers.set_deadline(index, now + ACCEPT_RETRY_DELAY);
             return Ok(false);
@@ -407,13 +397,7 @@ impl Worker {
         if self.active_listeners.last() != Some(&session.listener_index) {
             self.active_listeners.push(session.listener_index);
         }
-        if let Peer::Tcp(peer) = &session.peer
-            && peer.has_stalled_upload(now, &session.connection)
-            && (peer.has_broken_pipe() || !listener.has_session_capacity())
-        {
-            session.connection.flush_inputs();
-        }
-        session.check_eviction(now);
+        session.fulfill_offer(now);
         let is_drained = session.forward_data(
             now,
             listener.get_udp_listener(),
@@ -428,14 +412,14 @@ impl Worker {
             self.agent_bundler.queue_packet(destination.into(), packet, accepts_bundles);
         }
         let deadline = session.connection.get_next_deadline();
-        if session.permit.take_if(|_| deadline.is_none()).is_some()
+        if session.admission.take_if(|_| deadline.is_none()).is_some()
             && session.connection.get_disconnect_reason()
                 == Some(&DisconnectReason::Closed(CloseReason::MatchFull))
         {
             self.table.make_room_in_full_match(now, listener);
         }
         let session = &mut self.table.sessions[key];
-        session.update_closing_guard(now);
+        session.publish_state(now);
         let deadline = match deadline {
             _ if !is_drained && matches!(session.peer, Peer::Udp(_)) => {
                 deadline.into_iter().fold(now + PACING_INTERVAL, HostTime::min)
@@ -461,15 +445,14 @@ impl Worker {
 }
 
 #[cfg(test)]
-mod eviction_tests;
+mod admission_tests;
 
 #[cfg(test)]
 mod tests {
     use understudy_client::{ConnectToken, Port};
 
     use super::*;
-    use crate::session::CLOSING_TIMEOUT;
-    use crate::table::tests::create_half_closed_sessions;
+    use crate::admission::{CLOSING_TIMEOUT, EVICTION_SILENCE};
     use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
 
@@ -491,42 +474,22 @@ mod tests {
         let udp_session =
             udp_worker.table.find_udp_session(start, (0, listener), listen_address).unwrap();
         let now = start + EVICTION_SILENCE;
-        udp_session.check_eviction(now);
+        udp_session.publish_state(now);
         old_worker.table.add_session(now, (0, &old_worker.listeners[0]), address, Peer::Detached);
         let _client = std::net::TcpStream::connect(address).unwrap();
         while worker.listeners[0].waiting_client.is_none() {
             worker.accept_connection(now, 0).unwrap();
         }
-        for delay in [CLOSE_DETECTION_DELAY, CLOSING_TIMEOUT / 2, 2 * CLOSING_TIMEOUT] {
+        for delay in [CLOSE_DETECTION_DELAY, CLOSING_TIMEOUT / 2, CLOSING_TIMEOUT * 3 / 2] {
             old_worker.drive_session(now + delay, 0);
             worker.accept_connection(now + delay, 0).unwrap();
-            udp_session.check_eviction(now + delay);
+            udp_session.fulfill_offer(now + delay);
             assert_eq!(
                 udp_session.connection.accepts_inputs(),
                 delay < CLOSING_TIMEOUT,
                 "{delay:?}"
             );
         }
-    }
-
-    #[test]
-    fn an_active_half_closed_client_does_not_prevent_an_eviction_on_another_port() {
-        let (token, listen_address) =
-            (SharedToken::new(create_token(1, 1, 2)), ([127, 0, 0, 1], 0).into());
-        let forwarding = Forwarding { listen_address, port: TCP_PORT, token: token.clone() };
-        let (listener, address) = Listener::bind_socket(forwarding).unwrap();
-        let (mut worker, _waker) = Worker::new(vec![listener], Duration::MAX).unwrap();
-        let (start, now) = (HostTime(0), HostTime(0) + LOCAL_EVICTION_TIMEOUT);
-        worker.table = create_half_closed_sessions(now, &token, 1);
-        let mut other_table = create_half_closed_sessions(start, &token, 1);
-        let _client = std::net::TcpStream::connect(address).unwrap();
-        while worker.listeners[0].waiting_client.is_none() {
-            worker.accept_connection(start, 0).unwrap();
-        }
-        other_table.sessions[0].check_eviction(now);
-        worker.accept_connection(now, 0).unwrap();
-        other_table.sessions[0].check_eviction(now);
-        assert_eq!([&worker.table, &other_table].map(|it| it.count_leaving_sessions(0)), [0, 1]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! One session with a match, without I/O.
 
 mod discovery;
+mod half_close;
 mod path_comparison;
 mod receive;
 mod relay;
@@ -77,7 +78,7 @@ pub struct Connection {
     join_cookie: JoinCookie,
     last_packet_number: u64,
 
-    /// The unacknowledged inputs: at most `STREAM_WINDOW_BYTES` and the end of the stream, beyond those for
+    /// The unacknowledged inputs: at most `send_buffer_bytes` and the end of the stream, beyond those for
     /// which the primary has extended the window.
     input_buffer: StreamBuffer,
     inputs: StreamSender,
@@ -86,6 +87,11 @@ pub struct Connection {
     is_input_finished: bool,
     /// Whether [`Self::flush_inputs`] has been called.
     is_flushing: bool,
+    send_buffer_bytes: u64,
+    /// The number of the first packet after [`Self::refuse_updates`].
+    refusal_packet_number: Option<u64>,
+    /// Whether the latest packet of the primary has called the session half-closed.
+    is_half_closed: bool,
     updates: StreamReceiver,
     statistics: Statistics,
 }
@@ -139,6 +145,9 @@ impl Connection {
             acknowledged_input_count: 0,
             is_input_finished: false,
             is_flushing: false,
+            send_buffer_bytes: STREAM_WINDOW_BYTES,
+            refusal_packet_number: None,
+            is_half_closed: false,
             updates: StreamReceiver::default(),
             statistics: Statistics::default(),
         })
@@ -171,7 +180,10 @@ impl Connection {
             return Err(SendError::Closed);
         }
         match frame {
-            Frame::End => self.is_input_finished = true,
+            Frame::End => {
+                self.is_input_finished = true;
+                self.announce_half_close();
+            }
             Frame::Message(payload) if !self.has_send_capacity(payload.len()) => {
                 return Err(SendError::BufferFull);
             }
@@ -194,7 +206,12 @@ impl Connection {
             false => self.input_buffer.get_start_offset(),
         };
         let buffered_bytes = self.input_buffer.get_end_offset() - start_offset;
-        buffered_bytes + (byte_count as u64) < STREAM_WINDOW_BYTES
+        buffered_bytes + (byte_count as u64) < self.send_buffer_bytes
+    }
+
+    /// Sets the size of the send buffer, which is at first one window. Inputs beyond the window wait in it.
+    pub fn set_send_buffer_size(&mut self, byte_count: u64) {
+        self.send_buffer_bytes = byte_count.max(STREAM_WINDOW_BYTES);
     }
 
     /// Leaves the match once all inputs are acknowledged, or after 5 s. [`Event::Disconnected`]

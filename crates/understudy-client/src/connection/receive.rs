@@ -118,6 +118,7 @@ impl Connection {
         if data.flags.extends_window {
             self.inputs.extend_window();
         }
+        self.handle_half_close(&data);
         let is_incomplete = self.inputs.get_received_offset() < stream_length;
         if self.inputs.get_received_offset() > previous_input_offset {
             let next_deadline = self.now + LINGER_TIMEOUT;

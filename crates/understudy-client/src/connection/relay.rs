@@ -7,10 +7,6 @@ use understudy_protocol::time::HostTime;
 
 use super::{Connection, TimingSample};
 
-/// A host gets plain packets again after this silence, since it may have restarted with a release
-/// that drops bundles.
-const MAX_BUNDLE_SILENCE: Duration = Duration::from_millis(500);
-
 const PREFETCHED_INPUT_BYTES: usize = 128;
 
 /// What the latest data packet has said.
@@ -38,23 +34,22 @@ impl Connection {
     }
 
     /// Asks the primary to take the rest of a TCP stream although the program does not read it, so that the
-    /// session can end without cutting it. A primary that is short of memory, or of release 0.2.0, does not.
+    /// session can end without cutting it. A primary that is short of memory does not.
     pub fn flush_inputs(&mut self) {
         self.is_flushing = true;
     }
 
-    /// Returns whether a leave would discard inputs: those that the primary lacks after [`Self::flush_inputs`],
-    /// or cannot log until the program accepts the connection.
+    /// Returns whether a leave would discard inputs: those that the primary lacks, or cannot log
+    /// until the program accepts the connection.
     pub fn has_unflushed_inputs(&self) -> bool {
         let is_incomplete = self.inputs.get_received_offset() < self.input_buffer.get_end_offset();
         let is_unlogged = self.relay.as_ref().is_some_and(|relay| relay.has_unlogged_inputs);
-        self.disconnect_reason.is_none() && (self.is_flushing && is_incomplete || is_unlogged)
+        self.disconnect_reason.is_none() && (is_incomplete || is_unlogged)
     }
 
     /// Returns whether a packet for `destination` may be sent in a bundle.
     pub fn accepts_bundles(&self, destination: SocketAddr) -> bool {
         self.relay.as_ref().is_some_and(|relay| relay.bundle_destination == Some(destination))
-            && self.discovery.get_silence(self.now) < MAX_BUNDLE_SILENCE
     }
 
     /// Starts to load the stream buffers, so that the cache misses of many connections overlap.

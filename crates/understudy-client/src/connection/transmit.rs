@@ -154,6 +154,8 @@ impl Connection {
         DataFlags {
             accepts_bundles: self.relay.is_some(),
             extends_window: self.is_flushing,
+            has_unlogged_inputs: self.is_input_finished,
+            is_half_closed: self.refusal_packet_number.is_some(),
             ..DataFlags::default()
         }
     }

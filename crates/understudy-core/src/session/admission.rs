@@ -131,16 +131,20 @@ impl Admission {
         wall_time: WallTime,
         claims: &TokenClaims,
         port: Port,
+        count_half_closed: impl FnOnce() -> usize,
     ) -> Option<CloseReason> {
         if claims.get_gateway().is_some() && port == GATEWAY_PORT {
             return self.has_gateway.then_some(CloseReason::SessionLimit);
         }
-        let session_count = self.session_counts_by_player_id.get(&claims.player_id);
+        let session_count =
+            self.session_counts_by_player_id.get(&claims.player_id).map_or(0, |&it| it as usize);
         if claims.has_expired(wall_time) {
             Some(CloseReason::TokenExpired)
         } else if !claims.select_ports(&self.ports).any(|open_port| open_port == port) {
             Some(CloseReason::UnknownPort)
-        } else if session_count.copied().unwrap_or(0) >= claims.session_limit {
+        } else if !claims.admits_session(session_count, 0)
+            && !claims.admits_session(session_count, count_half_closed())
+        {
             Some(CloseReason::SessionLimit)
         } else {
             (self.session_count >= MAX_SESSION_COUNT).then_some(CloseReason::MatchFull)

@@ -7,7 +7,7 @@ use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::packet::SessionIdentity;
-use understudy_protocol::player::stream::Frame;
+use understudy_protocol::player::stream::{ACKNOWLEDGEMENT_DELAY, Frame};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::HostTime;
 
@@ -62,6 +62,8 @@ pub(super) struct PendingEvents {
     acknowledgement_urgency: Option<Urgency>,
     /// The players whose counts of failed checks differ from the logged ones.
     checked_players: Vec<PlayerIndex>,
+    /// The players that read no further update.
+    refusing_players: Vec<PlayerIndex>,
     leaving_players: Vec<(PlayerIndex, CloseReason)>,
 }
 
@@ -80,6 +82,11 @@ impl PendingEvents {
         total_unconsumed_bytes: u64,
     ) {
         windows.update_reservation(link, total_unconsumed_bytes);
+        let has_admitted_input = windows.admits_input(link, total_unconsumed_bytes);
+        // The close of the program usually follows within the delay, which saves the packet.
+        if link.confirm_half_close(has_admitted_input) {
+            link.inputs.schedule_acknowledgement(now + ACKNOWLEDGEMENT_DELAY);
+        }
         if let Some(reason) = &link.leave_reason {
             if link.can_log_input() {
                 if !std::mem::replace(&mut link.queues.has_final_inputs, true) {
@@ -90,10 +97,15 @@ impl PendingEvents {
             }
             return;
         }
-        if !link.queues.has_inputs && windows.admits_input(link, total_unconsumed_bytes) {
+        if !link.queues.has_inputs && has_admitted_input {
             link.queues.has_inputs = true;
             self.input_players.push_back(player);
             self.has_gateway_input |= link.identity.is_gateway();
+        }
+        if link.half_close.refuses_updates
+            && !std::mem::replace(&mut link.half_close.is_refusal_logged, true)
+        {
+            self.refusing_players.push(player);
         }
         if link.get_failed_checks() != link.logged_failed_checks
             && !std::mem::replace(&mut link.queues.has_failed_checks, true)
@@ -134,6 +146,7 @@ impl PlayerSessions {
     pub fn get_pending_urgency(&self) -> Option<Urgency> {
         let events = &self.events;
         if !events.joins.is_empty()
+            || !events.refusing_players.is_empty()
             || !events.leaving_players.is_empty()
             || !events.final_input_players.is_empty()
             || events.has_gateway_input
@@ -154,6 +167,11 @@ impl PlayerSessions {
             writer.write_event(&Event::Join { player, port, identity: &identity.encode_bytes() });
         }
         self.write_inputs(writer);
+        for player in self.events.refusing_players.drain(..) {
+            let Some(link) = self.links.get(player) else { continue };
+            let has_input_end = link.is_input_ended || link.half_close.has_input_end;
+            writer.write_event(&Event::UpdatesRefused { player, has_input_end });
+        }
         self.events.handle_timeout(self.now);
         if self.events.acknowledgement_urgency.take().is_some() {
             self.write_acknowledgements(writer);
@@ -202,6 +220,7 @@ impl PlayerSessions {
                 false => link.queues.has_inputs = false,
             }
             let could_extend_window = link.can_extend_window();
+            let previous_deadline = link.inputs.get_acknowledgement_deadline();
             while written_bytes < max_bytes
                 && self.input_windows.admits_input(link, unconsumed_bytes)
             {
@@ -216,7 +235,6 @@ impl PlayerSessions {
             // The client would otherwise learn of the extension only at its next ping.
             if !could_extend_window && link.can_extend_window() {
                 link.inputs.schedule_acknowledgement(self.now);
-                self.schedule.update_link(self.now, player, link);
             }
             self.events.update_link(
                 self.now,
@@ -225,6 +243,9 @@ impl PlayerSessions {
                 &mut self.input_windows,
                 unconsumed_bytes,
             );
+            if link.inputs.get_acknowledgement_deadline() != previous_deadline {
+                self.schedule.update_link(self.now, player, link);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ use understudy_protocol::program::Transport;
 use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::HostTime;
 
+use super::half_close::HalfClose;
 use super::input_window::{INPUT_OVERHEAD_BYTES, Reservation};
 use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
@@ -60,7 +61,7 @@ const STALLED_DELIVERY_CHECK_COUNT: u8 = 3;
 /// With this many inputs that a closed connection will never consume, the next may not fit the window. Such a
 /// TCP player must read, like a UDP one, since it may otherwise wait in a send for a reset. So must one whose
 /// connection the program has reset.
-const BLOCKED_SENDER_BYTES: u64 = STREAM_WINDOW_BYTES / 4 * 3;
+pub(super) const BLOCKED_SENDER_BYTES: u64 = STREAM_WINDOW_BYTES / 4 * 3;
 
 /// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players. The
 /// virtual kernel bounds that of a gateway, but the prefixes of short frames can take it beyond this.
@@ -141,6 +142,7 @@ pub(super) struct Link {
     pub(super) inputs: StreamReceiver,
     pub(super) logged_input_count: u64,
     pub(super) is_input_ended: bool,
+    pub(super) half_close: HalfClose,
     /// Whether the client has asked to send its last inputs beyond the window.
     pub(super) requests_extension: bool,
     /// Present while it has the full input window whatever the total of the match is.
@@ -193,6 +195,7 @@ impl Link {
             inputs: StreamReceiver::default(),
             logged_input_count: 0,
             is_input_ended: false,
+            half_close: HalfClose::default(),
             requests_extension: false,
             reservation: None,
             is_accepted: false,
@@ -228,6 +231,7 @@ impl Link {
             inputs: StreamReceiver::new(state.compute_logged_input_offset()),
             logged_input_count: state.get_logged_input_count(),
             is_input_ended: state.is_input_ended,
+            half_close: self.half_close.take_over(state.is_input_ended),
             has_unsent_ping: true,
             // The takeover starts a period, as a check does.
             idle_check_count: state.failed_checks.idle_count.max(1),
@@ -312,6 +316,11 @@ impl Link {
         let offset = self.committed.awaited_offset;
         offset > self.inputs.get_read_offset()
             && (offset <= self.inputs.get_received_offset() || self.inputs.may_have_end())
+    }
+
+    /// Returns the length of the received inputs whose consumption is not committed.
+    pub(super) fn count_unconsumed_stream_bytes(&self) -> u64 {
+        self.inputs.get_received_offset().saturating_sub(self.committed.consumed_offset)
     }
 
     /// Returns the memory of the logged inputs whose consumption is not committed.
@@ -461,15 +470,13 @@ impl Link {
         self.check_delivery();
         let consumed_offset = self.updates.get_consumed_offset();
         let is_gateway = self.identity.is_gateway();
-        let unconsumed_bytes =
-            self.inputs.get_received_offset().saturating_sub(self.committed.consumed_offset);
-        let is_sender_blocked =
-            self.committed.is_closed && unconsumed_bytes >= BLOCKED_SENDER_BYTES;
+        let is_sender_blocked = self.committed.is_closed
+            && self.count_unconsumed_stream_bytes() >= BLOCKED_SENDER_BYTES;
         let must_read = self.transport == Transport::Udp
             || is_gateway
             || is_sender_blocked
             || self.committed.is_aborted;
-        // The first clients resend inputs in packets that a narrow path drops, and never shorten them.
+        // A path below the minimum MTU drops every retransmission of a long packet, and carries the short ones.
         let gap_offset = self.inputs.has_gap().then(|| self.inputs.get_received_offset());
         let previous_gap_offset = std::mem::replace(&mut self.checked_gap_offset, gap_offset);
         let is_input_stalled = gap_offset.is_some() && gap_offset == previous_gap_offset;

@@ -9,6 +9,7 @@ mod admission;
 mod backlog;
 mod ended;
 mod events;
+mod half_close;
 mod input_window;
 mod link;
 mod packet_size;

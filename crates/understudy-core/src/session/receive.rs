@@ -77,6 +77,13 @@ impl PlayerSessions {
         identity: SessionIdentity,
         request: JoinRequest,
     ) -> Option<ReplyBody> {
+        let refusal = match request {
+            JoinRequest::Create { port, .. } => {
+                let count_half_closed = || self.count_half_closed_sessions(&identity.claims);
+                self.admission.find_refusal(wall_time, &identity.claims, port, count_half_closed)
+            }
+            JoinRequest::Query => None,
+        };
         let Some(primary) = &mut self.primary else {
             // A primary ends the sessions of players that cannot hear it, and only its successor can tell them.
             if matches!(request, JoinRequest::Query)
@@ -89,8 +96,8 @@ impl PlayerSessions {
                 self.reachability.record_query(self.now, key, header.packet_number);
             }
             // A client that has a cookie has heard the primary.
-            if let JoinRequest::Create { port, cookie: JoinCookie([0, 0]) } = request
-                && self.admission.find_refusal(wall_time, &identity.claims, port).is_none()
+            if let JoinRequest::Create { cookie: JoinCookie([0, 0]), .. } = request
+                && refusal.is_none()
             {
                 match identity.is_gateway() {
                     true => self.reachability.record_gateway_join(self.now),
@@ -120,7 +127,7 @@ impl PlayerSessions {
         if let Some(status) = &self.exit_status {
             return refuse_join(CloseReason::MatchEnded(status.clone()));
         }
-        if let Some(reason) = self.admission.find_refusal(wall_time, &identity.claims, port) {
+        if let Some(reason) = refusal {
             return refuse_join(reason);
         }
         if primary.next_player.0 == u32::MAX {
@@ -172,6 +179,7 @@ impl PlayerSessions {
         };
         if let Some((_, data)) = content.filter(|_| is_newest) {
             link.is_relayed = data.flags.accepts_bundles;
+            link.record_half_close(data.flags);
         }
 
         // A new port needs no proof: a NAT may change it, and traffic still reaches the same host.

@@ -71,6 +71,7 @@ impl Transmitter<'_> {
             extends_window: link.can_extend_window(),
             has_unlogged_inputs: link.is_relayed && link.would_discard_inputs(),
             is_frozen: link.is_relayed && self.is_frozen,
+            is_half_closed: link.half_close.is_confirmed,
             input_deadline,
         }
     }

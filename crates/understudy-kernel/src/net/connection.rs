@@ -83,9 +83,10 @@ impl Kernel {
     /// Applies a TCP reset to socket `id`. Its buffered input stays readable.
     pub(super) fn reset_connection(&mut self, id: FileId) {
         let socket = self.get_socket_mut(id);
+        let has_unreported_reset = socket.send_error.take().is_some();
         let was_finished = socket.is_finished();
         socket.peer = Peer::Reset;
-        if !was_finished {
+        if !was_finished || has_unreported_reset {
             socket.error =
                 Some(if socket.has_received_end { libc::EPIPE } else { libc::ECONNRESET });
             (socket.is_read_shut, socket.is_write_shut) = (true, true);

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::guest::Guest;
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
-use crate::readiness::{READABLE, WRITABLE};
+use crate::readiness::{READABLE, STATE_CHANGE, WRITABLE};
 
 /// A datagram that the program has passed over moves to another socket at either limit. They are a quarter of
 /// the bytes and half of the inputs that a session may have beyond its acknowledged prefix.
@@ -114,7 +114,8 @@ impl Network {
     /// Records that `player` has received the first `byte_count` bytes of its updates.
     pub(super) fn acknowledge_bytes(&mut self, player: PlayerIndex, byte_count: u64) {
         if let Some(state) = self.players.get_mut(player) {
-            state.acknowledged_byte_count = byte_count.min(state.sent_byte_count);
+            state.acknowledged_byte_count =
+                byte_count.clamp(state.acknowledged_byte_count, state.sent_byte_count);
         }
     }
 
@@ -273,6 +274,20 @@ impl Kernel {
 
     pub(crate) fn apply_memory_pressure(&mut self, has_pressure: bool) {
         self.network.send_budget.has_memory_pressure = has_pressure;
+    }
+
+    /// Closes the direction to `player`. As after a reset on Linux, the first write fails with `EPIPE` if
+    /// the player has ended its stream, and with `ECONNRESET` otherwise.
+    pub(crate) fn apply_update_refusal(&mut self, player: PlayerIndex, has_input_end: bool) {
+        let Some(id) = self.get_connection(player) else { return };
+        self.record_undelivered_bytes(id);
+        self.network.acknowledge_bytes(player, u64::MAX);
+        let socket = self.get_socket_mut(id);
+        if !std::mem::replace(&mut socket.is_write_shut, true) {
+            socket.send_error = Some(if has_input_end { libc::EPIPE } else { libc::ECONNRESET });
+            self.notify_watchers(id, STATE_CHANGE);
+        }
+        self.wake_lingering_close(id);
     }
 
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {

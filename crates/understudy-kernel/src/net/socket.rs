@@ -75,6 +75,9 @@ pub(crate) struct Socket {
     pub(super) has_discarded_input: bool,
     /// The value of `SO_ERROR`.
     pub(super) error: Option<i32>,
+    /// The error of the next write to a player that refuses updates. It is not in `error`, where it would
+    /// fail a read before the rest of the inputs has arrived.
+    pub(super) send_error: Option<i32>,
     pub(super) is_read_shut: bool,
     pub(super) is_write_shut: bool,
     /// Whether a TCP peer has shut down its sending direction.
@@ -109,6 +112,7 @@ impl Socket {
             remote_sender: None,
             has_discarded_input: false,
             error: None,
+            send_error: None,
             is_read_shut: false,
             is_write_shut: false,
             has_received_end: false,

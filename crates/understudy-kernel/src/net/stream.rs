@@ -224,6 +224,7 @@ impl Context<'_> {
     /// Fails with the reason why connection `id` cannot send, if there is one.
     pub(super) fn check_sendable(&mut self, id: FileId, flags: i32) -> SyscallResult<()> {
         let socket = self.kernel.get_socket_mut(id);
+        socket.error = socket.error.or(socket.send_error.take());
         let result = if socket.is_tcp() {
             socket.take_error().and(check_condition(socket.peer != Peer::None, EPIPE))
         } else {

@@ -126,6 +126,9 @@ fn apply_player_event(machine: &mut Machine, random: &mut Rng, player_count: &mu
         }
         1 => machine.apply_event(Event::InputEnd { player }),
         2 => machine.apply_event(Event::Leave { player }),
+        4 if random.bool() => {
+            machine.apply_event(Event::UpdatesRefused { player, has_input_end: random.bool() })
+        }
         3 => machine.apply_event(Event::UpdatesAcknowledged {
             player,
             update_count: 0,

@@ -13,6 +13,7 @@ mod input_backlog;
 mod input_memory;
 mod outbound;
 mod players;
+mod refused_updates;
 mod resources;
 mod routing;
 

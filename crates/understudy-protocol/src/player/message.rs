@@ -24,6 +24,7 @@ const INPUT_DEADLINE_FLAG: u8 = 8;
 const EXTENDED_WINDOW_FLAG: u8 = 16;
 const UNLOGGED_INPUTS_FLAG: u8 = 32;
 const FROZEN_FLAG: u8 = 64;
+const HALF_CLOSED_FLAG: u8 = 128;
 
 /// What the receiver of a stream has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -100,10 +101,14 @@ pub struct DataFlags {
     /// A client asks to send its last inputs beyond the window. A primary allows it
     /// [`super::stream::WINDOW_EXTENSION_BYTES`] beyond the received offset of this packet.
     pub extends_window: bool,
-    /// The primary has received inputs of a TCP stream that a leave would discard.
+    /// The primary has received inputs of a TCP stream that a leave would discard. From a client: it has
+    /// the rest of its TCP stream, including the end.
     pub has_unlogged_inputs: bool,
     /// The clocks of the match stand still, although its primary can still send.
     pub is_frozen: bool,
+    /// From a client: it reads no further update of its TCP stream. From a primary: the session has
+    /// closed one direction, and counts against the limit of half-closed sessions.
+    pub is_half_closed: bool,
     /// Present only in a packet for a relay.
     pub input_deadline: Option<InputDeadline>,
 }
@@ -118,6 +123,7 @@ impl DataFlags {
             extends_window: bits & EXTENDED_WINDOW_FLAG != 0,
             has_unlogged_inputs: bits & UNLOGGED_INPUTS_FLAG != 0,
             is_frozen: bits & FROZEN_FLAG != 0,
+            is_half_closed: bits & HALF_CLOSED_FLAG != 0,
             input_deadline: match bits & INPUT_DEADLINE_FLAG {
                 0 => None,
                 _ => Some(InputDeadline {
@@ -136,6 +142,7 @@ impl DataFlags {
                 + u8::from(self.extends_window) * EXTENDED_WINDOW_FLAG
                 + u8::from(self.has_unlogged_inputs) * UNLOGGED_INPUTS_FLAG
                 + u8::from(self.is_frozen) * FROZEN_FLAG
+                + u8::from(self.is_half_closed) * HALF_CLOSED_FLAG
                 + u8::from(self.input_deadline.is_some()) * INPUT_DEADLINE_FLAG,
         );
         if let Some(deadline) = self.input_deadline {

@@ -277,39 +277,23 @@ fn the_end_of_a_stream_completes_an_awaited_request() {
     });
 }
 
-/// Lets the last player flush an upload that exceeds its window, and returns whether the primary takes all of it.
-fn flush_upload(world: &mut World) -> bool {
-    const INPUT_COUNT: usize = 25;
-    let index = world.players.len() - 1;
-    world.players[index].connection.flush_inputs();
-    for _ in 0..20 {
-        let player = &mut world.players[index];
-        while player.sent_inputs.len() < INPUT_COUNT
-            && player.send_input(Some(vec![1; 16_000])).is_ok()
-        {}
-        world.run_for(Duration::from_millis(100));
-    }
-    !world.players[index].connection.has_unflushed_inputs()
-}
-
 #[test]
-#[should_panic(expected = "YI3: the upload is not flushed")]
-fn the_upload_of_an_unaccepted_connection_is_flushed() {
-    let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
-    let mut world = World::new(1, Conditions::PERFECT, behavior);
-    world.connect_players(TCP_PORT, 1);
-    assert!(flush_upload(&mut world), "YI3: the upload is not flushed");
-}
-
-#[test]
-#[should_panic(expected = "YI3: the upload is not flushed")]
-fn an_upload_is_flushed_at_the_input_limit_of_the_match() {
+fn a_closed_upload_frees_its_session_at_the_input_limit_of_the_match() {
     let mut world = create_world_with_unread_uploads();
     world.connect_players(TCP_PORT, 1);
     for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
         game.players_to_accept = vec![PlayerIndex(UPLOAD_COUNT as u32)];
     }
-    assert!(flush_upload(&mut world), "YI3: the upload is not flushed");
+    let player = &mut world.players[UPLOAD_COUNT];
+    let token = player.connection.get_token().clone();
+    for input in [Some(vec![1; 16_000]), Some(vec![1; 16_000]), None] {
+        player.send_input(input).unwrap();
+    }
+    world.run_until(Duration::from_secs(2), |it| {
+        it.players[UPLOAD_COUNT].connection.is_half_closed()
+    });
+    let index = world.add_player_with_token(TCP_PORT, token);
+    world.run_until(Duration::from_secs(2), |it| it.players[index].connection.is_connected());
 }
 
 #[test]

@@ -78,6 +78,8 @@ pub struct Game {
     pub abandoned_byte_count: u64,
     /// The inputs that were unread when their players left.
     pub departed_input_count: usize,
+    /// The players that have refused updates, and whether they had ended their streams.
+    pub refusing_players: BTreeMap<PlayerIndex, bool>,
     /// The players whose connections the next step accepts.
     pub players_to_accept: Vec<PlayerIndex>,
     /// The players for whose further bytes the next step waits.
@@ -94,6 +96,7 @@ impl Game {
             behavior,
             abandoned_byte_count: 0,
             departed_input_count: 0,
+            refusing_players: BTreeMap::new(),
             players_to_accept: Vec::new(),
             awaited_inputs: Vec::new(),
             players: BTreeMap::new(),
@@ -202,6 +205,9 @@ impl Game {
             }
             Event::UpdatesAcknowledged { player, byte_count, .. } => {
                 self.players.get_mut(&player)?.acknowledged_bytes = byte_count;
+            }
+            Event::UpdatesRefused { player, has_input_end } => {
+                self.refusing_players.insert(player, has_input_end);
             }
             Event::Leave { player } => {
                 let state = self.players.remove(&player)?;

@@ -6,6 +6,7 @@ mod delivery;
 mod failover;
 mod game;
 mod gateway;
+mod half_close;
 mod lifecycle;
 mod network;
 mod path_mtu;

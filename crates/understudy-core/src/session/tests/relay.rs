@@ -34,7 +34,7 @@ fn relay_sends_bundles_only_to_the_primary_that_it_hears() {
 
     world.crash_primary();
     world.play_for(Duration::from_millis(600));
-    assert_eq!(list_bundle_permissions(&world, 0), [false, false]);
+    assert_eq!(list_bundle_permissions(&world, 1), [false, false]);
 
     // The backup has learned the mode from probes, so its first packet already grants bundles.
     world.take_over();

@@ -90,6 +90,11 @@ impl Player {
         self.needs_poll = true;
     }
 
+    pub fn refuse_updates(&mut self) {
+        self.connection.refuse_updates();
+        self.needs_poll = true;
+    }
+
     pub fn offer_route(&mut self, now: HostTime, route: Route) {
         self.connection.offer_route(now, route);
         self.needs_poll = true;

@@ -31,11 +31,15 @@ struct EchoCluster {
 
 impl EchoCluster {
     async fn start_cluster(test_name: &str) -> Self {
+        Self::start_program(test_name, "echo_server.c", "--udp 4000 --tcp 4000").await
+    }
+
+    async fn start_program(test_name: &str, source: &str, port_options: &str) -> Self {
         let context = TestContext::acquire_context(test_name);
         let cluster = Self { testbed: context.start_testbed(4).await, context };
-        let server = cluster.compile_program("tests/cluster/players/echo_server.c", &[]);
+        let server = cluster.compile_program(&format!("tests/cluster/players/{source}"), &[]);
         let mut command =
-            cluster.create_command("match start --name echo --udp 4000 --tcp 4000 --");
+            cluster.create_command(&format!("match start --name echo {port_options} --"));
         expect_success(command.arg(server));
         cluster
     }
@@ -221,6 +225,45 @@ async fn proxy_with_a_token_alone_keeps_to_its_session_limit() {
         assert!(!output.status.success() && message.contains(expected), "{message}");
         assert!(output.stdout.is_empty());
     }
+}
+
+/// Sends a command of one byte to `busy_server.c`, and returns the line that it answers.
+fn run_server_command(mut stream: &TcpStream, command: &[u8]) -> std::io::Result<String> {
+    stream.write_all(command)?;
+    let mut line = String::new();
+    std::io::BufRead::read_line(&mut std::io::BufReader::new(stream), &mut line)?;
+    Ok(line)
+}
+
+#[tokio::test]
+async fn closed_clients_lose_nothing_to_a_new_one_across_failovers() {
+    // It exceeds the 6 MiB that a match takes unread, and the socket buffers that would show its FIN.
+    const UPLOAD_BYTES: usize = 8 << 20;
+    let mut cluster = EchoCluster::start_program("half-close", "busy_server.c", "--tcp 4000").await;
+    let token = cluster.run_command("match token echo --session-limit 1");
+    let (_proxy, address) = cluster.start_proxy(Some(&token)).await;
+    let request = connect_tcp(address);
+    request.shutdown(Shutdown::Write).unwrap();
+    let mut upload = vec![0; UPLOAD_BYTES];
+    fastrand::Rng::with_seed(3).fill(&mut upload);
+    let sum: u64 = (1..).zip(&upload).map(|(count, &byte)| count % 251 * u64::from(byte)).sum();
+    let mut upload_stream = connect_tcp(address);
+    let uploader = thread::spawn(move || upload_stream.write_all(&upload).unwrap());
+    // The uploader has the only session until it has closed.
+    let connect_control = async || {
+        let stream = connect_tcp(address);
+        ensure!(run_server_command(&stream, b"?")? == "ready\n");
+        Ok(stream)
+    };
+    let control = wait_until(connect_control, TIMEOUT).await.unwrap();
+    uploader.join().unwrap();
+
+    cluster.fail_member(true).await;
+    assert_eq!(run_server_command(&control, b"w").unwrap(), "EPIPE\n");
+    cluster.fail_member(true).await;
+    assert_eq!(run_server_command(&control, b"r").unwrap(), format!("{UPLOAD_BYTES} {sum} 0\n"));
+    (&control).write_all(b"a").unwrap();
+    assert_eq!(std::io::read_to_string(&request).unwrap(), "answer");
 }
 
 #[tokio::test]
