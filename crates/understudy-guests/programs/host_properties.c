@@ -44,10 +44,11 @@ int main(int argument_count, char **arguments) {
     unsigned eax, ebx, ecx, edx;
     __cpuid(1, eax, ebx, ecx, edx);
     dprintf(2, "%x %x %x %x %p %p %p\n", eax, ebx, ecx, edx, (void *)main, (void *)&names, malloc(1));
+    // It precedes `opendir`, which leaves the change time of the directory on the stack.
+    PRINT_HOST_SPECIFIC(hash_uninitialized_stack());
     for (int index = 1; index < argument_count; index++) {
         DIR *directory = opendir(arguments[index]);
         CHECK(directory);
         for (struct dirent *entry; (entry = readdir(directory));) dprintf(2, "%s %lu\n", entry->d_name, entry->d_ino);
     }
-    PRINT_HOST_SPECIFIC(hash_uninitialized_stack());
 }
