@@ -19,6 +19,8 @@ static void *finish_after_sleep(void *) {
     return NULL;
 }
 
+static int64_t count_microseconds(struct timeval time) { return time.tv_sec * 1000000 + time.tv_usec; }
+
 static void check_calls(void) {
     struct timeval before, value, after;
     struct timezone zone = {1, 1};
@@ -26,7 +28,8 @@ static void check_calls(void) {
     unsigned cpu = 1, node = 1;
     CHECK(gettimeofday(&before, NULL) == 0 && get_time_of_day(&value, &zone) == 0);
     time_t returned_seconds = get_seconds(&seconds);
-    CHECK(gettimeofday(&after, NULL) == 0 && !timercmp(&value, &before, <) && !timercmp(&value, &after, >));
+    CHECK(gettimeofday(&after, NULL) == 0);
+    CHECK(count_microseconds(before) <= count_microseconds(value) && count_microseconds(value) <= count_microseconds(after));
     CHECK(returned_seconds == seconds && before.tv_sec <= seconds && seconds <= after.tv_sec);
     CHECK(zone.tz_minuteswest == 0 && get_time_of_day(NULL, NULL) == 0);
     CHECK(get_cpu(&cpu, &node, NULL) == 0 && cpu == 0 && node == 0);
