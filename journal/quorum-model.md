@@ -36,15 +36,17 @@ finished rules 8 and 9. A digest entry is **binding** until it is void. The last
 | 20 | A process that has reproduced a binding entry of its own log loads only a snapshot with that result | `OverwriteReproduced` |
 | 21 | A snapshot is used once a second replica has matched it | `CopyUncertified` |
 | 22 | In a dispute the first two equal digests win, but never against an adopted binding entry | `OutvoteAdoptedDigest` |
-| 23 | Otherwise all members must have reported or timed out. Then one of two preempted members wins, or else the primary. It is copied, and the match is marked as undecided | `DecideOnTwoPreemptions`, `DecideOnTie` |
+| 23 | Otherwise all members must have reported or timed out. Then one of two preempted members wins, or else the primary. It is copied once it has reproduced its binding entries, and the match is marked as undecided | `DecideOnTwoPreemptions`, `DecideOnTie`, `CopyBeforeReproducing` |
 | 37 | A change of members needs the primary and a follower of the new set to have reproduced the binding entries. Voids count like the start entry in rule 11. During the change, a verifier is in both sets | `ChangeByUnverifiedPrimary`, `ChangeWithoutVerifiedFollower`, `ChangeBeforeVoidIsHeld`, `VerifyOnLeavingMember`, `VerifyOnLearner` |
-| 38 | A replica reports for rule 18 once it has left the epoch of the entry, and remembers across snapshots what it confirmed. The reports of the sealed members take effect with the start entry | `VoidWithoutSeal`, `ForgetConfirmations`, `VoidAfterStartEntry` |
+| 38 | A replica reports for rule 18 once it has left the epoch of the entry, and remembers for each epoch, across snapshots, what it confirmed or released. The reports of the sealed members take effect with the start entry | `VoidWithoutSeal`, `ForgetConfirmations`, `ReportLatestEpochOnly`, `VoidAfterStartEntry` |
+| 40 | The rank that rule 9 gives a log never decreases. A replica drops a suffix only together with entries that raise it | `LowerRank` |
 
 | | Hand-overs, leases and ends | Variants |
 |---|---|---|
 | 24 | A hand-over is a takeover by a member. Anybody may send its claim, and the primary plays on until it learns the result | `HandOverToLearner` |
 | 25 | An active primary that has stopped for good may return its leases. That voids the grants for its epoch and all earlier ones | `SendAfterLeaseReturn`, `VoidLaterGrants`, `ReturnLeasesWhileSealing` |
 | 26 | A lease runs from its request. The grantor adds the margin for clock rates, and keeps its latest deadline. The winner may wait out the remainder from the answer to its seal, with no further margin | `TimeLeaseFromGrant`, `OmitRateMargin`, `OverwriteDeadline`, `TimeWaitFromSeal`, `StopClockInPause` |
+| 39 | A winner may append while it waits for the leases of its predecessors. Until then it releases nothing, changes no members and returns no leases | `ChangeDuringLeaseWait`, `ReturnLeasesDuringWait` |
 | 27 | An exit is recorded once its step is committed and verified, by anybody who knows that, on any revision | `RecordUncommittedExit` |
 | 28 | Only the active primary of the record's epoch records a stop with a final step, which covers its committed and its adopted entries. It releases nothing after sending that claim. The files are those of a process that has reproduced that step | `StopWithoutTakeover`, `StopAtCommitIndex`, `RetryStopInLaterEpoch`, `ResumeAfterStopClaim` |
 | 29 | A stop that reaches neither that primary nor a seal quorum names no final step | `StopWithoutTakeover` |
@@ -72,8 +74,17 @@ A takes over, voids the entry on the report of P, and removes P before B holds t
 and overwrites A in an undecided vote. P takes over again, replicates its old entry, and crashes before it has voided it.
 
 **Rule 20 protected too little.** It covered a process that had confirmed or released a step. The follower on which rule 37 relies may have done neither, so the rule now looks at
-the log of the process, and needs no flag. With that, a condition that I had added to rule 23 became needless: no violation follows if a primary is copied before it has reproduced its binding entries.
-That stays as policy.
+the log of the process, and needs no flag.
+
+**I wrongly removed a condition of rule 23.** With three members, or two epochs, no violation follows if a primary is copied before it has reproduced its binding entries, so I called that needless. With four members and three epochs,
+a damaged successor copies itself to a lazy follower, and the two certify each other and overwrite the verifier. Small bounds prove little about a rule that seems needless.
+
+**Three rules came from reading the production code,** which does in several steps what the models did in one. Each was added to a model, and failed there.
+
+- Rule 39. The winner appends before the old leases have expired. If A shrinks the members to A and B meanwhile, B can take over alone, and waits only for its own grant.
+- Rule 38, for each epoch. A replica reported only its latest confirmation. A repaired P that has confirmed in epoch 1 can then no longer void its entry of epoch 0, which a third primary adopts again.
+- Rule 40. The log is a byte stream, so a follower can receive the adopted entries without the start entry. It has then dropped entries of a later epoch for those of an earlier one. No released entry is lost, but the dropped
+  epoch can win the next takeover, and discard one more process. My first fix, to run no record before the start entry, still failed: the follower had also dropped the void of a digest entry.
 
 **A majority must yield to a binding entry (rule 22).** A damaged P wins an undecided vote, is copied to A, and dies after A has confirmed. Only A can continue, and the intact B and C outvote it for ever.
 

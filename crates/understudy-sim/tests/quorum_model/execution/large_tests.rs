@@ -1,8 +1,9 @@
 //! Searches that take minutes. `docs/simulator.md` has the command.
 
 use super::Execution;
+use super::mutation::Mutation;
 use super::tests::BASE;
-use crate::search::assert_no_violation;
+use crate::search::{Violation, assert_no_violation, assert_violation};
 
 /// The arguments are the numbers of replicas and initial members, and the limits on epochs, digest entries
 /// and changes.
@@ -32,6 +33,7 @@ fn drift_with_takeovers_and_changes_keeps_all_properties() {
         create_model(4, 2, 2, 1, 2),
         create_model(3, 3, 3, 2, 1),
         create_model(4, 4, 3, 1, 0),
+        Execution { has_undecided_votes: false, ..create_model(4, 4, 3, 2, 0) },
         Execution { max_drift_count: 2, ..create_model(4, 4, 2, 2, 0) },
         Execution { max_drift_count: 2, ..create_model(4, 4, 2, 1, 1) },
     ] {
@@ -50,4 +52,22 @@ fn survivors_release_the_step() {
     ] {
         assert_no_violation(Execution { checks_progress: true, ..model });
     }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn report_of_only_the_latest_epoch_breaks_p6() {
+    let mutation = Some(Mutation::ReportLatestEpochOnly);
+    let model = Execution { mutation, has_undecided_votes: false, ..create_model(4, 4, 3, 2, 0) };
+    assert_violation(model, Violation::Unrecoverable);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn undecided_copy_before_reproducing_breaks_p6() {
+    let mutation = Some(Mutation::CopyBeforeReproducing);
+    assert_violation(
+        Execution { mutation, ..create_model(4, 4, 3, 1, 0) },
+        Violation::Unrecoverable,
+    );
 }

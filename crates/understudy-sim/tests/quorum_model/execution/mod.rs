@@ -1,8 +1,9 @@
 //! Execution, digest entries and drift, together with takeovers, learners and changes of the members
-//! (rules 17 to 21, 23, 37 and 38).
+//! (rules 17 to 23, 37, 38 and 40).
 //!
 //! - There is one step. A takeover may drop its record, and append another.
 //! - A takeover claims, seals and adopts in one action. The `replication` model has its interleavings.
+//! - A follower receives the whole log of its primary, or only the part that precedes the start entry.
 //! - A replica executes at any time or never, which covers the backup and the lazy followers.
 //! - Drift damages a process before the step. Two drifts give equal wrong digests, as a program that draws
 //!   one random bit does.
@@ -33,6 +34,7 @@ struct Execution {
     max_change_count: u8,
     max_drift_count: u8,
     has_undecided_votes: bool,
+
     checks_progress: bool,
     mutation: Option<Mutation>,
 }
@@ -42,6 +44,7 @@ enum Action {
     AppendRecord { primary: usize },
     AppendDigest { primary: usize, verifier: usize },
     AcknowledgeLog { replica: usize, primary: usize },
+    ReceiveAdoptedEntries { replica: usize, primary: usize },
     ReleaseOutput { primary: usize },
     TakeOver { claimant: usize, sealed_members: ReplicaSet },
     VoidEntry { primary: usize, entry: usize, reporter: usize },
@@ -113,6 +116,15 @@ impl Execution {
             }
             let mut next = *state;
             self.accept_epoch(&mut next, replica, epoch);
+            if let Some(adopted_log) = state.epochs[epoch].adopted_log
+                && usize::from(state.replicas[replica].log.last_epoch) < epoch
+// Rule 40.
+&& (adopted_log > state.replicas[replica].log || self.has_mutation(Mutation::LowerRank))
+            {
+                let mut next = next;
+                self.install_log(&mut next.replicas[replica], adopted_log);
+                emit(Action::ReceiveAdoptedEntries { replica, primary }, next);
+            }
             self.install_log(&mut next.replicas[replica], log);
             next.epochs[epoch].takeover_holders.insert_replica(replica);
             for index in log.list_binding_entries() {
@@ -166,6 +178,11 @@ impl Execution {
         match self.mutation {
             Some(Mutation::NeverVoid) => false,
             Some(Mutation::VoidWithoutSeal) => is_denied,
+            Some(Mutation::ReportLatestEpochOnly)
+                if state.has_attested_after(reporter, entry.epoch) =>
+            {
+                false
+            }
             Some(Mutation::VoidByMajority)
                 if state.members.filter_replicas(differs).get_count() >= 2 =>
             {
@@ -221,8 +238,9 @@ impl Execution {
             takeover_holders: primary,
             ..Epoch::default()
         };
-        let mut log =
-            Log { last_epoch: next.last_epoch, length: 0, ..state.select_log(sealed_members) };
+        let adopted_log = state.select_log(sealed_members);
+        next.epochs[index].adopted_log = Some(adopted_log);
+        let mut log = Log { last_epoch: next.last_epoch, length: 0, ..adopted_log };
         if self.has_mutation(Mutation::IgnoreAdoptedDigests) {
             log.binding_entries = 0;
         } else if !self.has_mutation(Mutation::VoidAfterStartEntry) {

@@ -21,6 +21,8 @@ pub enum Mutation {
 
     /// Rule 22: two equal results keep a primary that has reproduced an adopted digest from being copied.
     OutvoteAdoptedDigest,
+    /// Rule 23: a primary that has not reproduced its binding digests wins an undecided vote.
+    CopyBeforeReproducing,
     /// Rule 37: a change needs no follower that has reproduced the binding digests.
     ChangeWithoutVerifiedFollower,
     /// Rule 37: a primary that has not reproduced the binding digests changes the members.
@@ -37,4 +39,8 @@ pub enum Mutation {
     VoidWithoutSeal,
     /// Rule 38: a replica forgets its confirmations when it loads a snapshot.
     ForgetConfirmations,
+    /// Rule 38: a replica reports only its latest confirmation or release, so it voids no entry of an earlier epoch.
+    ReportLatestEpochOnly,
+    /// Rule 40: a follower drops a conflicting suffix before it has received a log of a higher rank.
+    LowerRank,
 }

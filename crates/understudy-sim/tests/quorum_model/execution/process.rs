@@ -45,7 +45,10 @@ impl Execution {
                 continue;
             };
             // Rule 23.
-            let may_win_undecided = self.has_undecided_votes && state.is_primary(source);
+            let may_win_undecided = self.has_undecided_votes
+                && state.is_primary(source)
+                && (state.has_reproduced(source, state.replicas[source].log)
+                    || self.has_mutation(Mutation::CopyBeforeReproducing));
             for replica in (0..self.replica_count).filter(|&replica| replica != source) {
                 let Some(mut next) = self.load_snapshot(state, replica, snapshot) else { continue };
                 // Rule 21.

@@ -109,7 +109,7 @@ impl Survivors {
             Action::TakeOver { sealed_members, .. } => {
                 sealed_members == self.get_live_members(state) && self.needs_takeover(state)
             }
-            Action::Drift { .. } => false,
+            Action::Drift { .. } | Action::ReceiveAdoptedEntries { .. } => false,
         }
     }
 }

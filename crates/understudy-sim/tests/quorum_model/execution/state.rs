@@ -79,6 +79,8 @@ pub struct Epoch {
     pub proposed_members: ReplicaSet,
     /// The replicas that hold the start entry, and each entry that voids an adopted one.
     pub takeover_holders: ReplicaSet,
+    /// The log before the start entry. Epoch 0 has none.
+    pub adopted_log: Option<Log>,
     /// The index of the digest entry whose commit released the output.
     pub released_entry: Option<u8>,
     /// Whether the arbiter has stored `proposed_members`.
@@ -124,6 +126,15 @@ impl State {
     pub fn has_reproduced(&self, replica: usize, log: Log) -> bool {
         self.get_binding_digest(log)
             .is_none_or(|digest| self.replicas[replica].get_digest() == Some(digest))
+    }
+
+    /// Returns whether `replica` has confirmed or released a digest entry of a later epoch than `epoch`.
+    pub fn has_attested_after(&self, replica: usize, epoch: u8) -> bool {
+        self.entries.iter().filter(|entry| entry.epoch > epoch).any(|entry| {
+            let author = &self.epochs[usize::from(entry.epoch)];
+            (entry.is_confirmed && entry.verifier.contains_replica(replica))
+                || (author.released_entry.is_some() && author.primary.contains_replica(replica))
+        })
     }
 
     /// Returns the log that rule 9 selects among those of `replicas`.

@@ -12,6 +12,7 @@ pub const BASE: Execution = Execution {
     max_change_count: 1,
     max_drift_count: 1,
     has_undecided_votes: true,
+
     checks_progress: false,
     mutation: None,
 };
@@ -129,4 +130,9 @@ fn voiding_after_the_start_entry_breaks_p6() {
 fn vote_against_an_adopted_digest_stalls() {
     let model = Execution { checks_progress: true, ..FOUR_MEMBERS };
     assert_mutation(model, Mutation::OutvoteAdoptedDigest, Violation::Stall);
+}
+
+#[test]
+fn truncation_that_lowers_the_rank_breaks_p6() {
+    assert_mutation(THREE_EPOCHS, Mutation::LowerRank, Violation::Unrecoverable);
 }

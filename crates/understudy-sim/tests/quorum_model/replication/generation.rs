@@ -52,7 +52,10 @@ impl Replication {
     fn list_closing_decisions(&self, state: &State, index: usize, emit: &mut Emit<'_, Self>) {
         let epoch = &state.epochs[index];
         if !epoch.is_closing {
-            if state.record.is_stale && !self.lacks_revision(state, index) {
+            if state.record.is_stale
+                && !self.lacks_revision(state, index)
+                && !epoch.is_waiting_for_leases()
+            {
                 let mut next = *state;
                 next.epochs[index].is_closing = true;
                 next.replicas[epoch.primary.get_first()].is_closed = true;

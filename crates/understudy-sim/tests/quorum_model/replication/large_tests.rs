@@ -46,6 +46,17 @@ fn lease_returns_and_ends_keep_all_properties() {
     {
         assert_no_violation(Replication { has_lease_returns: true, has_ends: true, ..model });
     }
+    for model in [
+        create_model(4, 4, 3, 1, 2),
+        create_model(4, 4, 4, 0, 1),
+        Replication { max_data_loss_count: 1, ..create_model(4, 4, 3, 0, 1) },
+    ] {
+        assert_no_violation(Replication {
+            defers_lease_wait: true,
+            has_lease_returns: true,
+            ..model
+        });
+    }
 }
 
 #[test]
@@ -54,6 +65,7 @@ fn generations_keep_all_properties() {
     for model in [
         Replication { max_data_loss_count: 1, ..create_model(4, 4, 3, 1, 1) },
         Replication { max_data_loss_count: 1, ..create_model(4, 2, 3, 1, 1) },
+        Replication { max_data_loss_count: 1, ..create_model(4, 4, 2, 1, 2) },
         Replication { max_data_loss_count: 1, ..create_model(4, 4, 4, 1, 0) },
         Replication { max_data_loss_count: 2, ..create_model(4, 4, 4, 0, 0) },
         Replication { max_data_loss_count: 2, ..create_model(3, 3, 4, 1, 1) },

@@ -39,7 +39,11 @@ impl Replication {
 
     fn list_proposals(&self, state: &State, index: usize, emit: &mut Emit<'_, Self>) {
         let epoch = &state.epochs[index];
-        if state.change_count >= self.max_change_count || self.lacks_revision(state, index) {
+        if state.change_count >= self.max_change_count
+            || (epoch.is_waiting_for_leases()
+                && !self.has_mutation(Mutation::ChangeDuringLeaseWait))
+            || self.lacks_revision(state, index)
+        {
             return;
         }
         let start_length = epoch.log.get_start_length(index);

@@ -1,4 +1,4 @@
-//! Log commit, takeovers, membership, leases, ends and generations (rules 1 to 12, 24, 25, 27 to 36).
+//! Log commit, takeovers, membership, leases, ends and generations (rules 1 to 12, 24, 25, 27 to 36, 39).
 //!
 //! - A crash or a pause is a replica that takes no action. `progress` examines the crashes in each state.
 //! - Appends and acknowledgements stay deliverable, which covers delay, loss, reordering and duplication.
@@ -37,6 +37,8 @@ struct Replication {
     max_entry_count: u8,
     max_change_count: u8,
     max_data_loss_count: u8,
+    /// Whether members answer a seal at once, and the winner appends while it waits out their grants.
+    defers_lease_wait: bool,
     has_lease_returns: bool,
     has_ends: bool,
     checks_progress: bool,
@@ -54,6 +56,7 @@ enum Action {
     LearnOwnEpoch { replica: usize, epoch: usize },
     AnswerSeal { replica: usize, epoch: usize },
     AdoptLog { epoch: usize },
+    FinishLeaseWait { epoch: usize },
     ReturnLeases { epoch: usize },
     ProposeMembers { epoch: usize, members: ReplicaSet },
     StoreMembers { epoch: usize },
@@ -287,7 +290,9 @@ impl Specification for Replication {
                 && (epoch.final_steps.is_none()
                     || self.has_mutation(Mutation::ResumeAfterStopClaim))
             {
-                self.list_releases(state, index, emit);
+                if !epoch.is_waiting_for_leases() {
+                    self.list_releases(state, index, emit);
+                }
                 self.list_appends(state, index, emit);
                 self.list_changes(state, index, emit);
             }

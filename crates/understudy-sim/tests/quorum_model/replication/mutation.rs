@@ -90,4 +90,8 @@ pub enum Mutation {
     RewriteUnderAnyIdentity,
     /// Rule 35: the record of the new generation omits the end that the primary has claimed.
     RewriteWithoutEnd,
+    /// Rule 39: a primary changes the members before the leases of its predecessors have expired.
+    ChangeDuringLeaseWait,
+    /// Rule 39: a primary returns its leases before those of its predecessors have expired.
+    ReturnLeasesDuringWait,
 }

@@ -117,6 +117,7 @@ impl Survivors {
         match action {
             Action::ReleaseEntries { epoch, .. }
             | Action::AdoptLog { epoch }
+            | Action::FinishLeaseWait { epoch }
             | Action::StoreMembers { epoch }
             | Action::FinishChange { epoch }
             | Action::StoreStop { epoch }

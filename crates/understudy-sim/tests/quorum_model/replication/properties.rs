@@ -24,6 +24,7 @@ impl Replication {
     pub(super) fn may_send(&self, epoch: &Epoch) -> bool {
         let grantors = epoch.grantors | epoch.primary;
         epoch.phase == Phase::Active
+            && !epoch.is_waiting_for_leases()
             && match self.mutation {
                 Some(Mutation::SendWithoutLease) => true,
                 Some(Mutation::SendWithOneLease) => (grantors & epoch.members).get_count() >= 2,

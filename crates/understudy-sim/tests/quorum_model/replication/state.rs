@@ -47,6 +47,11 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    /// Returns whether an active primary has yet to wait out the grants of `sealed_members` (rule 39).
+    pub fn is_waiting_for_leases(&self) -> bool {
+        !self.sealed_members.is_empty()
+    }
+
     pub fn get_generation(&self) -> u8 {
         self.number / GENERATION_STRIDE
     }

@@ -13,6 +13,12 @@ impl Replication {
             match epoch.phase {
                 Phase::Stored => self.list_claim_replies(state, index, emit),
                 Phase::Sealing => self.list_seal_actions(state, index, emit),
+                Phase::Active if epoch.is_waiting_for_leases() => {
+                    let mut next = *state;
+                    self.wait_for_leases(&mut next, epoch.sealed_members, index);
+                    next.epochs[index].sealed_members = ReplicaSet::EMPTY;
+                    emit(Action::FinishLeaseWait { epoch: index }, next);
+                }
                 Phase::Active | Phase::Ended => {}
             }
             self.list_epoch_notices(state, index, emit);
@@ -91,7 +97,9 @@ impl Replication {
         if self.has_seal_quorum(epoch.sealed_members, epoch.members) {
             let mut next = *state;
             next.epochs[index].phase = Phase::Active;
-            next.epochs[index].sealed_members = ReplicaSet::EMPTY;
+            if !self.defers_lease_wait {
+                next.epochs[index].sealed_members = ReplicaSet::EMPTY;
+            }
             self.append_entry(&mut next, index);
             emit(Action::AdoptLog { epoch: index }, next);
         }
@@ -104,8 +112,8 @@ impl Replication {
         }
     }
 
-    fn answer_seal(&self, state: &mut State, replica: usize, epoch: usize) {
-        self.accept_epoch(state, replica, epoch);
+    /// Lets the grants of `grantors` for the epochs before `epoch` expire, except those that were returned.
+    fn wait_for_leases(&self, state: &mut State, grantors: ReplicaSet, epoch: usize) {
         let returned_epoch = state.epochs.iter().rposition(|other| other.has_returned_leases);
         let first_awaited_epoch = match (self.mutation, returned_epoch) {
             (Some(Mutation::SkipLeaseWait), _) | (Some(Mutation::VoidLaterGrants), Some(_)) => {
@@ -115,7 +123,14 @@ impl Replication {
             (_, None) => 0,
         };
         for earlier in first_awaited_epoch..epoch {
-            state.epochs[earlier].grantors.remove_replica(replica);
+            state.epochs[earlier].grantors = state.epochs[earlier].grantors - grantors;
+        }
+    }
+
+    fn answer_seal(&self, state: &mut State, replica: usize, epoch: usize) {
+        self.accept_epoch(state, replica, epoch);
+        if !self.defers_lease_wait {
+            self.wait_for_leases(state, ReplicaSet::from_replica(replica), epoch);
         }
         let best_log = self.select_log(state.epochs[epoch].log, state.replicas[replica].log);
         state.epochs[epoch].sealed_members.insert_replica(replica);
@@ -141,7 +156,10 @@ impl Replication {
     /// Rule 25. The return in the answer to a seal is this action, followed by `AnswerSeal`.
     fn list_lease_returns(&self, state: &State, epoch: usize, emit: &mut Emit<'_, Self>) {
         let may_return = match state.epochs[epoch].phase {
-            Phase::Active => true,
+            Phase::Active => {
+                !state.epochs[epoch].is_waiting_for_leases()
+                    || self.has_mutation(Mutation::ReturnLeasesDuringWait)
+            }
             Phase::Sealing => self.has_mutation(Mutation::ReturnLeasesWhileSealing),
             Phase::Stored | Phase::Ended => false,
         };

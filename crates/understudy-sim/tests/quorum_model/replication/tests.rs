@@ -11,6 +11,7 @@ pub const BASE: Replication = Replication {
     max_entry_count: 1,
     max_change_count: 1,
     max_data_loss_count: 0,
+    defers_lease_wait: false,
     has_lease_returns: false,
     has_ends: false,
     checks_progress: false,
@@ -19,6 +20,7 @@ pub const BASE: Replication = Replication {
 const PROGRESS: Replication = Replication { max_epoch_count: 2, checks_progress: true, ..BASE };
 const LEASE_RETURNS: Replication =
     Replication { max_entry_count: 0, has_lease_returns: true, ..BASE };
+const DEFERRED_WAIT: Replication = Replication { defers_lease_wait: true, ..LEASE_RETURNS };
 const ENDS: Replication = Replication { max_epoch_count: 2, has_ends: true, ..BASE };
 const GENERATIONS: Replication =
     Replication { max_change_count: 0, max_data_loss_count: 1, ..BASE };
@@ -59,6 +61,7 @@ fn survivors_resume_unless_a_loss_is_recorded() {
 #[test]
 fn lease_returns_keep_one_sender() {
     assert_no_violation(LEASE_RETURNS);
+    assert_no_violation(DEFERRED_WAIT);
 }
 
 #[test]
@@ -316,4 +319,14 @@ fn rewrite_under_a_further_identity_reissues_an_epoch() {
 fn rewrite_without_the_claimed_end_names_a_wrong_step() {
     let model = Replication { has_ends: true, max_epoch_count: 2, ..GENERATIONS };
     assert_mutation(model, Mutation::RewriteWithoutEnd, Violation::WrongFinalStep);
+}
+
+#[test]
+fn change_during_the_lease_wait_allows_two_senders() {
+    assert_mutation(DEFERRED_WAIT, Mutation::ChangeDuringLeaseWait, Violation::TwoSenders);
+}
+
+#[test]
+fn return_during_the_lease_wait_allows_two_senders() {
+    assert_mutation(DEFERRED_WAIT, Mutation::ReturnLeasesDuringWait, Violation::TwoSenders);
 }
