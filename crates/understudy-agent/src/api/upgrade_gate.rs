@@ -238,8 +238,8 @@ fn has_room(sources: &[&HostInfo], targets: &[&HostInfo]) -> bool {
 mod tests {
     use super::*;
 
-    const LOCAL_CLASS: &str = "peer3-runtime1-cpu-a";
-    const OLD_CLASS: &str = "peer2-runtime-f-cpu-b";
+    const LOCAL_CLASS: &str = "peer5-runtime4-cpu-a";
+    const OLD_CLASS: &str = "peer4-runtime3-cpu-a";
 
     /// Returns one upgraded host in rack 0, and a host of `OLD_CLASS` with two members in each of `racks`.
     fn create_fleet(racks: &[u8]) -> Vec<HostInfo> {
@@ -311,7 +311,7 @@ mod tests {
 
     #[test]
     fn needs_no_third_rack_for_a_cpu_that_runs_in_only_two() {
-        for (class, expected) in [("peer4-runtime1-cpu-a", true), ("peer4-runtime1-cpu-b", false)] {
+        for (class, expected) in [("peer4-runtime3-cpu-a", true), ("peer4-runtime3-cpu-b", false)] {
             assert_eq!(
                 is_stranded(&[1, 1, 2, 2], |it| it.compatibility_class = class.into()),
                 expected
@@ -378,6 +378,6 @@ mod tests {
     #[test]
     fn ignores_empty_hosts_and_other_cpus_of_this_release() {
         assert!(!is_stranded(&[1, 2], |host| (host.primary_count, host.backup_count) = (0, 0)));
-        assert!(!is_stranded(&[1, 2], |it| it.compatibility_class = "peer3-runtime1-cpu-b".into()));
+        assert!(!is_stranded(&[1, 2], |it| it.compatibility_class = "peer5-runtime4-cpu-b".into()));
     }
 }
