@@ -1,5 +1,7 @@
 # K18: after a failover, a match silently read the system files of another host
 
+What remained is closed by [the immutable root](../immutable-root.md), which has replaced the mechanism and the tests below.
+
 - **Found by** the project's own manual.
 - **Symptom.** A match read one file of a package before a failover and one after it, and got two versions.
 - **Cause.** A system file is copied at its first open, from the host that is the primary then.

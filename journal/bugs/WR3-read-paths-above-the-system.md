@@ -1,5 +1,7 @@
 # WR3: `--read /`, `/etc`, `/usr` and `/usr/local` mixed the files of two hosts
 
+What remained is closed by [the immutable root](../immutable-root.md), which has replaced the mechanism and the tests below.
+
 **Found by** an independent test of the fixes of K18 and X8, run by a model. After a failover, a file that only such a path showed had the version of the new host.
 
 **Cause.** These paths are not captured, and the system index covered only what every match sees.

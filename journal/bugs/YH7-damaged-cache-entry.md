@@ -1,5 +1,7 @@
 # YH7: a damaged entry of the content cache reached every later match
 
+What remained is closed by [the immutable root](../immutable-root.md), which has replaced the mechanism and the tests below.
+
 **Found by** an independent test of the history, run by a model. After one byte of a cached file had changed, each match that started on that host read the wrong byte, with no drift. After a truncation each start there failed.
 
 **Cause.** An entry was hashed only at its insertion. In epoch 0 the primary runs alone, so no replica compares what it loads.

@@ -1,5 +1,7 @@
 # YL1 to YL3: change times that mislead, and a gap in the history
 
+YL2 is closed by [the immutable root](../immutable-root.md), which has replaced the comparison of change times and its tests.
+
 **Found by** an independent test of the fixes of [YA2](YA2-deployment-blocks-new-files.md) and of [the history](epoch-without-a-report.md), run by a model.
 
 **YL1.** After a deployment that renamed a directory, and a drain, a match with `--read /` could create no file.

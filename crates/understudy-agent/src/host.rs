@@ -1,7 +1,6 @@
 //! The services that all parts of one agent share.
 
 use std::path::Path;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
-use understudy_supervisor::{ContentCache, Launcher, MatchProcess, SystemScanner};
+use understudy_supervisor::{ContentCache, Launcher, MatchProcess, SystemFiles};
 
 use crate::claim_collector::ClaimCollector;
 use crate::disk::start_file_operation;
@@ -26,13 +25,11 @@ use crate::membership::{FaultSource, Membership};
 use crate::metrics::Metrics;
 use crate::shard::Mailbox;
 use crate::spare_pool::SparePool;
-use crate::transfer::{ContentAcquisitions, TransferScheduler};
+use crate::transfer::{ContentAcquisitions, TransferScheduler, TreeCopies};
 
 pub(crate) struct Host {
     pub identity: HostIdentity,
     pub cluster_key: ClusterKey,
-    /// The paths that no match may read.
-    pub hidden_paths: Vec<PathBuf>,
     pub drain_timeout: Duration,
     pub failure_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
@@ -45,7 +42,8 @@ pub(crate) struct Host {
     pub launcher: Launcher,
     pub checker: HostChecker,
     pub content_cache: Arc<ContentCache>,
-    pub system_scanner: Arc<SystemScanner>,
+    pub system_files: Arc<SystemFiles>,
+    pub tree_copies: TreeCopies,
     pub content_acquisitions: ContentAcquisitions,
     pub store: MatchStore,
     pub load: Arc<LoadTracker>,

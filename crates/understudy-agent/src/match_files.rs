@@ -1,59 +1,72 @@
 //! Answers the file requests of one primary, within a progress deadline.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::Mutex;
 use understudy_core::replica::{Replica, ReplicaEvent};
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
-use understudy_protocol::ids::Epoch;
+use understudy_protocol::ids::{ContentHash, Epoch};
 use understudy_protocol::program::ProgramSpec;
-use understudy_protocol::time::WallTime;
-use understudy_supervisor::{HostFiles, Progress};
+use understudy_supervisor::{HostFiles, LazyFiles, Progress};
 
 use crate::disk::{FILE_TIMEOUT, URGENT_FILE_TIMEOUT, start_file_operation, wait_with_progress};
 use crate::host::Host;
+use crate::transfer::fetch_from_any_host;
+
+/// The time for which content that no host had stays unavailable, so that a program which retries does
+/// not ask all hosts in every tick.
+const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What the disk of this host has given for a request.
+enum LocalAnswer {
+    /// The results for this and the next requests. Their content is in the cache.
+    Complete(Vec<FileResult>),
+    /// The content of the result must come from another host. This one lacks it, or has failed to copy it.
+    WithoutContent(FileResult, ContentReference, Option<io::Error>),
+}
 
 struct Lookup {
     request: FileRequest,
-    results: BoxFuture<'static, anyhow::Result<Vec<FileResult>>>,
+    answer: BoxFuture<'static, anyhow::Result<LocalAnswer>>,
     progress: Arc<Progress>,
 }
 
+#[derive(Default)]
 struct State {
-    /// Whether the declared paths have yet to be captured.
-    should_capture: bool,
     /// The answers to the next requests.
     results: VecDeque<FileResult>,
     /// A lookup that has timed out. The repeated request waits for it, so a hung disk holds one thread.
     lookup: Option<Lookup>,
+    /// When each search within the last [`SEARCH_RETRY_DELAY`] ended without a holder.
+    failed_searches: HashMap<ContentHash, Instant>,
 }
 
 pub(crate) struct MatchFiles {
     name: String,
-    created_at: WallTime,
     is_recorded: bool,
-    /// The content that the match got from earlier primaries.
-    earlier_contents: Arc<Vec<ContentReference>>,
-    host_files: Arc<OnceLock<HostFiles>>,
+    /// The tree in the log, if an earlier primary has captured the files.
+    logged_tree: Option<ContentReference>,
+    lazy_files: Arc<OnceLock<LazyFiles>>,
     state: Mutex<State>,
 }
 
 impl MatchFiles {
     /// Creates the state for the first request that `replica` makes as a primary.
     pub fn new(replica: &Replica) -> Self {
-        let descriptor = replica.get_descriptor();
-        let should_capture = replica.get_epoch() == Epoch(0);
+        let (descriptor, contents) =
+            (replica.get_descriptor(), replica.get_prerequisites().contents);
         Self {
-            earlier_contents: replica.get_prerequisites().contents,
             name: descriptor.name.clone(),
-            created_at: descriptor.created_at,
             is_recorded: descriptor.is_recorded,
-            host_files: Arc::default(),
-            state: Mutex::new(State { should_capture, results: VecDeque::new(), lookup: None }),
+            logged_tree: contents.iter().find(|content| content.is_lazy_tree()).cloned(),
+            lazy_files: Arc::default(),
+            state: Mutex::default(),
         }
     }
 
@@ -66,29 +79,62 @@ impl MatchFiles {
         epoch: Epoch,
     ) -> ReplicaEvent {
         let mut state = self.state.lock().await;
-        let path = String::from_utf8_lossy(request.get_path()).into_owned();
         if state.results.is_empty() {
-            let should_capture = std::mem::take(&mut state.should_capture);
-            let mut lookup = (state.lookup.take().filter(|lookup| lookup.request == request))
-                .unwrap_or_else(|| self.start_lookup(host, program, request, should_capture));
-            let timeout = if epoch == Epoch(0) { FILE_TIMEOUT } else { URGENT_FILE_TIMEOUT };
-            match wait_with_progress(&mut lookup.results, &lookup.progress, timeout).await {
-                Ok(Ok(results)) => state.results = results.into(),
-                Ok(Err(error)) if should_capture && is_beyond_limit(&error) => {
+            match self.find_results(&mut state, &host, program, request, epoch).await {
+                Ok(results) => state.results = results.into(),
+                Err(error) if epoch == Epoch(0) && is_beyond_limit(&error) => {
                     return ReplicaEvent::ProcessFailed(error.to_string());
                 }
-                Ok(Err(error)) => return self.report_fault(format!("{error:#}")),
                 Err(error) => {
-                    state.lookup = Some(lookup);
-                    let subject = if should_capture { "the declared paths" } else { &path };
-                    return self.report_fault(format!("cannot read {subject}: {error}"));
+                    let reason = format!("{error:#}");
+                    tracing::error!(name = self.name, reason, "cannot answer a file request");
+                    return ReplicaEvent::FileResolved(Err(reason));
                 }
             }
         }
-        match state.results.pop_front() {
-            Some(result) => ReplicaEvent::FileResolved(Ok(result)),
-            None => self.report_fault("no declared path is visible".into()),
+        ReplicaEvent::FileResolved(Ok(state.results.pop_front().expect("each answer has a result")))
+    }
+
+    async fn find_results(
+        &self,
+        state: &mut State,
+        host: &Arc<Host>,
+        program: Arc<ProgramSpec>,
+        request: FileRequest,
+        epoch: Epoch,
+    ) -> anyhow::Result<Vec<FileResult>> {
+        let subject = match (self.lazy_files.get(), &self.logged_tree) {
+            (None, None) => "the declared paths".into(),
+            _ => String::from_utf8_lossy(request.get_path()).into_owned(),
+        };
+        let mut lookup = (state.lookup.take().filter(|lookup| lookup.request == request))
+            .unwrap_or_else(|| self.start_lookup(host.clone(), program, request, epoch));
+        let timeout = if epoch == Epoch(0) { FILE_TIMEOUT } else { URGENT_FILE_TIMEOUT };
+        let answer = wait_with_progress(&mut lookup.answer, &lookup.progress, timeout).await;
+        let answer = answer.inspect_err(|_| state.lookup = Some(lookup));
+        let (result, content, local_error) =
+            match answer.context(format!("cannot read {subject}"))?? {
+                LocalAnswer::Complete(results) => return Ok(results),
+                LocalAnswer::WithoutContent(result, content, error) => (result, content, error),
+            };
+        state.failed_searches.retain(|_, failed_at| failed_at.elapsed() < SEARCH_RETRY_DELAY);
+        let is_search_due = !state.failed_searches.contains_key(&content.hash);
+        if is_search_due && fetch_from_any_host(host, &content).await? {
+            return Ok(vec![result]);
         }
+        if let Some(error) = local_error {
+            let cache = host.content_cache.get_directory().display();
+            anyhow::bail!("cannot copy {subject} to {cache}: {error}");
+        }
+        if is_search_due {
+            tracing::warn!(
+                name = self.name,
+                path = subject,
+                "no host has the version of a system file that the match started with"
+            );
+            state.failed_searches.insert(content.hash, Instant::now());
+        }
+        Ok(vec![LazyFiles::get_unavailable_result()])
     }
 
     fn start_lookup(
@@ -96,43 +142,41 @@ impl MatchFiles {
         host: Arc<Host>,
         program: Arc<ProgramSpec>,
         request: FileRequest,
-        should_capture: bool,
+        epoch: Epoch,
     ) -> Lookup {
-        let (host_files, is_recorded) = (self.host_files.clone(), self.is_recorded);
-        let (earlier_contents, name) = (self.earlier_contents.clone(), self.name.clone());
-        let progress = Arc::<Progress>::default();
-        let (resolved_request, created_at) = (request.clone(), self.created_at);
-        let results = start_file_operation(progress.clone(), move |progress| {
-            let host_files = host_files.get_or_init(|| {
-                let mut host_files =
-                    HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths);
-                host_files.set_baseline(&program, &earlier_contents, name, created_at);
-                host_files
-            });
-            if should_capture {
-                let mut results = host_files.capture_declared_paths(is_recorded, progress)?;
-                if !results.is_empty() {
-                    let trees = host_files.list_indexed_trees();
-                    let index =
-                        host.system_scanner.capture_index(&trees, &host.content_cache, progress)?;
-                    results.splice(
-                        ..0,
-                        [host_files.get_resolved_paths(), FileResult::SystemIndex(index)],
-                    );
+        let (lazy_files, logged_tree) = (self.lazy_files.clone(), self.logged_tree.clone());
+        let (progress, is_recorded) = (Arc::<Progress>::default(), self.is_recorded);
+        let resolved_request = request.clone();
+        let answer = start_file_operation(progress.clone(), move |progress| {
+            let (system_files, cache) = (&host.system_files, &host.content_cache);
+            let files = match (lazy_files.get(), logged_tree) {
+                (Some(files), _) => files,
+                (None, Some(tree)) => {
+                    let tree = system_files.open_tree(&tree, cache)?;
+                    lazy_files.get_or_init(|| LazyFiles::new(tree))
                 }
-                Ok(results)
-            } else {
-                host_files
-                    .resolve_with_progress(&resolved_request, progress)
-                    .map(|result| vec![result])
-            }
+                (None, None) => {
+                    anyhow::ensure!(epoch == Epoch(0), "the log of the match names no tree");
+                    let system =
+                        system_files.capture_tree(Duration::ZERO, progress, &mut |_| {})?;
+                    let host_files =
+                        HostFiles::new(&program, system.clone(), cache.clone(), progress)?;
+                    let mut results = vec![host_files.get_resolved_paths()];
+                    results.extend(host_files.capture_declared_paths(is_recorded, progress)?);
+                    lazy_files.get_or_init(|| LazyFiles::new(system.get_tree().clone()));
+                    return Ok(LocalAnswer::Complete(results));
+                }
+            };
+            let result = files.answer_request(&resolved_request);
+            let Some(content) = result.get_content().cloned() else {
+                return Ok(LocalAnswer::Complete(vec![result]));
+            };
+            Ok(match system_files.import_original(&content, cache, progress) {
+                Ok(true) => LocalAnswer::Complete(vec![result]),
+                import => LocalAnswer::WithoutContent(result, content, import.err()),
+            })
         });
-        Lookup { request, results: results.boxed(), progress }
-    }
-
-    fn report_fault(&self, reason: String) -> ReplicaEvent {
-        tracing::error!(name = self.name, reason, "cannot answer a file request");
-        ReplicaEvent::FileResolved(Err(reason))
+        Lookup { request, answer: answer.boxed(), progress }
     }
 }
 

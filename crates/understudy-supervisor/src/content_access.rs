@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use rustix::io::Errno;
 use understudy_channel::content::StoredContent;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
+use crate::content_cache::{LoadedContent, SealedContent};
 use crate::{ContentCache, Progress};
 
 /// Which entries of a cache its processes may open.
@@ -31,6 +31,8 @@ struct Grants {
     references: HashMap<ContentHash, ContentReference>,
     trees: Vec<ContentHash>,
     importer: Option<ContentImporter>,
+    /// The entries that the process has opened. They stay in memory, and count there, while it may map them.
+    opened: HashMap<ContentHash, Arc<SealedContent>>,
 }
 
 /// The view that one process has of a cache.
@@ -72,7 +74,8 @@ impl ContentAccess {
     pub fn try_open_content(&self, hash: &ContentHash) -> Option<io::Result<StoredContent>> {
         match self.find_entry(hash) {
             Ok(entry) => {
-                self.cache.find_open_content(&entry).map(|file| Ok(wrap_file(hash, &entry, file)))
+                let content = LoadedContent::Sealed(self.cache.find_sealed_content(&entry)?);
+                Some(self.share_content(hash, entry, content))
             }
             Err(error) => Some(Err(error)),
         }
@@ -83,15 +86,32 @@ impl ContentAccess {
         let _call = self.open_calls.clone();
         let entry = self.find_entry(hash)?;
         let (importer, progress) = (self.lock_grants().importer.clone(), Progress::default());
-        if !self.cache.verify_entry(&entry, Duration::MAX, &progress)?
-            && self.cache.find_open_content(&entry).is_none()
-        {
+        let content = self.cache.load_entry(&entry, &progress).or_else(|_| {
             match importer {
                 Some(import_content) => import_content(&entry),
                 None => self.import_entry(&entry, &progress),
             }
-        }
-        Ok(wrap_file(hash, &entry, self.cache.open_verified_content(&entry, &progress)?))
+            self.cache.load_entry(&entry, &progress)
+        })?;
+        self.share_content(hash, entry, content)
+    }
+
+    /// Returns the reply to a request for `hash`, which is `entry` or a member of it.
+    fn share_content(
+        &self,
+        hash: &ContentHash,
+        entry: ContentHash,
+        content: LoadedContent,
+    ) -> io::Result<StoredContent> {
+        let file = match content {
+            LoadedContent::Sealed(sealed) => {
+                let file = sealed.clone_descriptor()?;
+                self.lock_grants().opened.insert(entry, sealed);
+                file
+            }
+            LoadedContent::OnDisk(file) => file,
+        };
+        Ok(if *hash == entry { StoredContent::File(file) } else { StoredContent::Pack(file) })
     }
 
     /// Replaces the damaged `entry` if the files of this host have its content.
@@ -104,7 +124,7 @@ impl ContentAccess {
                     self.cache.import_part(part, progress);
                 }
             } else if reference.hash == *entry {
-                self.cache.import_from_path(&reference);
+                let _ = self.cache.import_original(&reference, progress);
             }
         }
     }
@@ -126,57 +146,5 @@ impl ContentAccess {
     }
 }
 
-fn wrap_file(hash: &ContentHash, entry: &ContentHash, file: std::fs::File) -> StoredContent {
-    if hash == entry { StoredContent::File(file) } else { StoredContent::Pack(file) }
-}
-
 #[cfg(test)]
-mod tests {
-    use std::fs;
-    use std::os::unix::ffi::OsStrExt;
-    use std::os::unix::fs::FileExt;
-
-    use understudy_testing::wait_until;
-
-    use super::*;
-
-    #[test]
-    fn a_process_never_opens_an_entry_that_has_changed_since_its_verification() {
-        const CONTENT: &[u8; 8] = b"gold=100";
-        let directory = tempfile::tempdir().unwrap();
-        let cache = Arc::new(ContentCache::open_directory(directory.path().join("cache")).unwrap());
-        let (source_path, hash) =
-            (directory.path().join("map"), ContentHash(blake3::hash(CONTENT).into()));
-        fs::write(&source_path, CONTENT).unwrap();
-        let reference =
-            ContentReference { hash, size: 8, path: source_path.as_os_str().as_bytes().to_vec() };
-        assert!(cache.import_from_path(&reference));
-        let entry_path = cache.get_directory().join(hash.to_string());
-        let access = ContentAccess::new(cache, ContentPolicy::Isolated);
-        access.grant_contents(&[reference]);
-        let open_content =
-            || access.try_open_content(&hash).unwrap_or_else(|| access.open_content(&hash));
-        let read_content = |content: &StoredContent| {
-            let (StoredContent::File(file) | StoredContent::Pack(file)) = content;
-            let mut bytes = [0; 8];
-            file.read_exact_at(&mut bytes, 0).unwrap();
-            bytes
-        };
-
-        let earlier_content = open_content().unwrap();
-        fs::write(&entry_path, "gold=900").unwrap();
-        assert_eq!(read_content(&open_content().unwrap()), *CONTENT);
-        wait_until(|| read_content(&earlier_content) == *CONTENT, Duration::from_secs(60));
-
-        // A change of the metadata alone is no damage.
-        fs::remove_file(&source_path).unwrap();
-        let link_path = directory.path().join("link");
-        fs::hard_link(&entry_path, &link_path).unwrap();
-        assert_eq!(read_content(&open_content().unwrap()), *CONTENT);
-        fs::remove_file(&entry_path).unwrap();
-        assert_eq!(read_content(&open_content().unwrap()), *CONTENT);
-
-        fs::write(&link_path, "gold=900").unwrap();
-        assert!(open_content().is_err());
-    }
-}
+mod tests;

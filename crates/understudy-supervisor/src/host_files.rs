@@ -1,41 +1,31 @@
-//! Answering the file requests of one match.
+//! Capturing the files of one match when it starts, on its first primary.
 
-mod comparison;
-#[cfg(test)]
-mod tests;
-
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{
-    ContentReference, Declaration, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
-    HardLinks, InodeMetadata, PathSource,
+    ContentReference, Declaration, FileKind, FileMetadata, FileResult, HardLinks, InodeMetadata,
+    PathSource,
 };
-use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::program::ProgramSpec;
-use understudy_protocol::time::WallTime;
 
-use self::comparison::{Comparison, SystemBaseline};
-use crate::tree_capture::capture_tree;
-use crate::visibility::{Access, CaptureScope, Visibility};
-use crate::{ContentCache, Progress};
+use crate::lazy_tree::TreeScanner;
+use crate::tree_capture::{MAX_TREE_ENTRY_COUNT, capture_tree};
+use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility};
+use crate::{ContentCache, LazyFiles, Progress, SystemTree};
 
-/// The bound on the encoded entries of one result. A larger listing has several parts.
-const MAX_LISTING_BYTES: usize = MAX_RECORD_BYTES / 4 * 3;
-
-/// The bound on the system files that one primary copies into the cache. Opening more gives `EDQUOT`.
-const MAX_SYSTEM_FILE_BYTES: u64 = 16 << 30;
+/// The bound on what a read path such as `/` or `/usr` shows beside the system tree. Each member copies all of it.
+const MAX_SYSTEM_ADDITION_BYTES: u64 = 4 << 30;
 
 /// The bound on the indexes of a recorded match, about 180,000 entries. They count as held output until
 /// the match is protected, and must leave room for the rest of its start.
@@ -60,57 +50,25 @@ const PATH_ERRNOS: [i32; 9] = [
 #[derive(Debug)]
 pub struct HostFiles {
     visibility: Visibility,
+    plan: CapturePlan,
+    system: Arc<SystemTree>,
     cache: Arc<ContentCache>,
-    system_file_bytes: AtomicU64,
-    baseline: Option<SystemBaseline>,
 }
 
 impl HostFiles {
-    /// Determines what `program` may see. `hidden_paths`, the cache and the processes of the host are
-    /// invisible even within a read path. Paths that do not exist on this host are ignored. It blocks on the file system.
-    pub fn new(program: &ProgramSpec, cache: Arc<ContentCache>, hidden_paths: &[PathBuf]) -> Self {
-        let hidden_paths = hidden_paths
-            .iter()
-            .map(PathBuf::as_path)
-            .chain([cache.get_directory(), Path::new("/proc")]);
-        Self {
-            visibility: Visibility::new(program, hidden_paths),
-            cache,
-            system_file_bytes: AtomicU64::new(0),
-            baseline: None,
-        }
-    }
-
-    /// Returns the directories that the system index of this match covers beside the system files.
-    pub fn list_indexed_trees(&self) -> Vec<PathBuf> {
-        self.visibility.list_indexed_trees()
-    }
-
-    /// Restricts the answers to those that agree with `contents`, which the match got from earlier primaries
-    /// and which are in the cache. Each difference is logged with `match_name`.
-    pub fn set_baseline(
-        &mut self,
+    /// Determines what `program` may see. The hidden paths of `system` and the cache are invisible even
+    /// within a read path. Paths that do not exist on this host are ignored. It blocks on the file system.
+    ///
+    /// Here and below, an error of kind `InvalidInput` names a limit that the paths exceed.
+    pub fn new(
         program: &ProgramSpec,
-        contents: &[ContentReference],
-        match_name: String,
-        started_at: WallTime,
-    ) {
-        self.baseline = SystemBaseline::new(program, contents, match_name, started_at);
-    }
-
-    /// Returns the result that answers the very first request of the match.
-    pub fn get_resolved_paths(&self) -> FileResult {
-        FileResult::ResolvedPaths(Box::new(self.visibility.get_resolved_paths()))
-    }
-
-    /// Copies the declared paths into the cache, and returns the results that answer the next requests
-    /// of the match. An error of kind `InvalidInput` names a limit that the paths exceed.
-    pub fn capture_declared_paths(
-        &self,
-        is_recorded: bool,
+        system: Arc<SystemTree>,
+        cache: Arc<ContentCache>,
         progress: &Progress,
-    ) -> io::Result<Vec<FileResult>> {
-        if let Some(path) = self.visibility.find_private_interpreter() {
+    ) -> io::Result<Self> {
+        let mut visibility = system.visibility.with_program(program);
+        visibility.hide_path(cache.get_directory());
+        if let Some(path) = visibility.find_private_interpreter() {
             let message = format!(
                 "{} belongs to the interpreter of the program and is not world-readable; declare it \
                  with --read",
@@ -118,8 +76,42 @@ impl HostFiles {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let additions = visibility.list_system_additions(&system.scan.details.private_paths);
+        check_system_additions(&additions, &visibility, progress)?;
+        Ok(Self { plan: visibility.plan_declared_paths(&additions), visibility, system, cache })
+    }
+
+    /// Hashes the declared paths in place, and returns them over the system tree. A run without other
+    /// hosts thus sees the files of a match in a cluster, and copies only those that it opens.
+    pub fn hash_declared_paths(&self) -> io::Result<LazyFiles> {
+        let store = self.system.store.create_sibling(&self.plan);
+        let scanner = TreeScanner {
+            visibility: &self.visibility,
+            plan: &self.plan,
+            store: &store,
+            previous: None,
+            max_entry_count: MAX_TREE_ENTRY_COUNT,
+            progress: &Progress::default(),
+        };
+        let tree = scanner.scan_tree(&mut |_| {})?.tree;
+        Ok(LazyFiles::new(self.system.get_tree().clone()).with_declared_tree(tree, store))
+    }
+
+    /// Returns the result that answers the very first request of the match.
+    pub fn get_resolved_paths(&self) -> FileResult {
+        FileResult::ResolvedPaths(Box::new(self.visibility.get_resolved_paths()))
+    }
+
+    /// Copies the declared paths and the index of the system tree into the cache, and returns the results
+    /// that answer the next requests of the match.
+    pub fn capture_declared_paths(
+        &self,
+        is_recorded: bool,
+        progress: &Progress,
+    ) -> io::Result<Vec<FileResult>> {
         let (mut results, mut recorded_bytes) = (Vec::new(), 0);
-        for (path, scope) in self.visibility.list_captured_paths() {
+        // A path precedes its ancestors.
+        for (path, &scope) in self.plan.iter().rev() {
             let describe_error = |error: io::Error| {
                 io::Error::new(error.kind(), format!("cannot capture {}: {error}", path.display()))
             };
@@ -146,6 +138,7 @@ impl HostFiles {
             }
             results.push(FileResult::Declaration(Box::new(declaration)));
         }
+        self.system.get_tree().store_index(&self.cache, progress)?;
         Ok(results)
     }
 
@@ -158,12 +151,12 @@ impl HostFiles {
     ) -> io::Result<(Declaration, Vec<u8>)> {
         progress.record_advance();
         let encoded_path = path.as_os_str().as_bytes().to_vec();
-        let (_, mut metadata) = self.open_path(&encoded_path)?;
+        let (handle, mut metadata) = open_path(path, self.visibility.get_access(path))?;
         let mut index = Vec::new();
         let source = match (&metadata.kind, scope) {
-            (FileKind::Regular, _) => match self.import_content(&encoded_path, progress) {
-                Ok((content, opened_metadata)) => {
-                    metadata = opened_metadata;
+            (FileKind::Regular, _) => match self.import_content(&handle, path, progress) {
+                Ok(content) => {
+                    metadata.size = content.size;
                     PathSource::File(content)
                 }
                 Err(error) => PathSource::Unreadable(get_path_errno(error)?),
@@ -176,174 +169,71 @@ impl HostFiles {
                 index = capture.1;
                 PathSource::Tree(capture.0)
             }
-            (FileKind::Directory, CaptureScope::Partial) => PathSource::Host,
+            (FileKind::Directory, CaptureScope::System) => {
+                PathSource::LazyTree(self.system.get_tree().get_reference().clone())
+            }
             _ => PathSource::Declarations,
         };
         Ok((Declaration { path: encoded_path, metadata, source }, index))
     }
 
-    /// Answers an untrusted `request`. Content is in the cache on return, so this can take long.
-    ///
-    /// An error is a fault of this host, such as a full disk, which the match must not see.
-    pub fn resolve_request(&self, request: &FileRequest) -> io::Result<FileResult> {
-        self.resolve_with_progress(request, &Progress::default())
-    }
-
-    /// Like [`Self::resolve_request`].
-    pub fn resolve_with_progress(
-        &self,
-        request: &FileRequest,
-        progress: &Progress,
-    ) -> io::Result<FileResult> {
-        self.visibility.resolve_hidden_paths();
-        let comparison =
-            self.baseline.as_ref().map(|baseline| Comparison::new(self, baseline)).transpose()?;
-        if let Some(comparison) = &comparison
-            && let Some(refusal) = comparison.check_request(request, progress)?
-        {
-            return Ok(refusal);
-        }
-        let list_after =
-            |path, name| self.list_directory(path, name, comparison.as_ref(), progress);
-        let result = match request {
-            FileRequest::Metadata(path) => {
-                self.open_path(path).map(|(_, metadata)| FileResult::Metadata(metadata))
-            }
-            FileRequest::Listing(path) => list_after(path, b""),
-            FileRequest::ListingAfter(path, name) => list_after(path, name),
-            FileRequest::Content(path) => self.import_within_quota(path, progress),
-        };
-        let result = result.or_else(|error| get_path_errno(error).map(FileResult::Error))?;
-        match comparison {
-            Some(comparison) => comparison.check_result(request, result),
-            None => Ok(result),
-        }
-    }
-
-    /// Opens a visible path.
-    fn open_path(&self, path: &[u8]) -> io::Result<(File, FileMetadata)> {
-        let path = convert_path(path);
-        let access = self.visibility.get_access(path);
-        if access == Access::Hidden || path.components().any(|part| part == Component::ParentDir) {
-            return Err(Errno::NOENT.into());
-        }
-        let handle = open_handle(path)?;
-        let read_target = || Ok(rustix::fs::readlinkat(&handle, "", Vec::new())?.into_bytes());
-        let mut metadata = convert_metadata(&handle.metadata()?, access, read_target)?;
-        if access == Access::Full {
-            mark_unreadable_directory(path, &mut metadata);
-        }
-        Ok((handle, metadata))
-    }
-
-    /// Returns as many of the entries that follow `previous_name` as one result holds.
-    fn list_directory(
-        &self,
-        path: &[u8],
-        previous_name: &[u8],
-        comparison: Option<&Comparison<'_>>,
-        progress: &Progress,
-    ) -> io::Result<FileResult> {
-        let (handle, metadata) = self.open_path(path)?;
-        if metadata.kind != FileKind::Directory {
-            return Err(Errno::NOTDIR.into());
-        }
-        let (mut entries, mut encoded_bytes) = (BTreeMap::new(), 0);
-        let mut first_omitted_name: Option<Vec<u8>> = None;
-        let list_stale_entries = |it| Comparison::list_stale_entries(it, convert_path(path));
-        let Some(mut missing_entries) =
-            comparison.map_or(Some(BTreeMap::new()), list_stale_entries)
-        else {
-            return Ok(FileResult::Error(libc::ESTALE));
-        };
-        let mut add_entry = |name: Vec<u8>, read_metadata: &dyn Fn() -> Option<FileMetadata>| {
-            if name.as_slice() <= previous_name
-                || first_omitted_name.as_ref().is_some_and(|omitted| name >= *omitted)
-            {
-                return true;
-            }
-            let Some(metadata) = read_metadata() else { return false };
-            let entry = DirectoryEntry { name: name.clone(), metadata };
-            encoded_bytes += encode_value(&entry).len();
-            entries.insert(name, entry);
-            while encoded_bytes > MAX_LISTING_BYTES
-                && let Some((name, entry)) = entries.pop_last()
-            {
-                encoded_bytes -= encode_value(&entry).len();
-                first_omitted_name = Some(name);
-            }
-            true
-        };
-        read_directory(&handle, progress, |entry, metadata| {
-            let name = entry.file_name();
-            let read_metadata = || {
-                let entry_path = convert_path(path).join(&name);
-                let access = self.visibility.get_access(&entry_path);
-                let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
-                let mut metadata = convert_metadata(&metadata, access, read_target).ok()?;
-                if access == Access::Full {
-                    mark_unreadable_directory(&entry.path(), &mut metadata);
-                }
-                comparison
-                    .is_none_or(|it| it.check_metadata(&entry_path, &mut metadata))
-                    .then_some(metadata)
-            };
-            // A name that is not visible here counts as missing.
-            if add_entry(name.as_bytes().to_vec(), &read_metadata) {
-                missing_entries.remove(name.as_bytes());
-            }
-            Ok(())
-        })?;
-        for (name, metadata) in missing_entries {
-            let entry_path = convert_path(path).join(convert_path(name));
-            comparison.inspect(|comparison| comparison.report_difference(&entry_path, "ESTALE"));
-            add_entry(name.to_vec(), &|| Some(metadata.clone()));
-        }
-        let entries = entries.into_values().collect();
-        Ok(match first_omitted_name {
-            Some(_) => FileResult::ListingPart(entries),
-            None => FileResult::Listing(entries),
-        })
-    }
-
-    fn import_within_quota(&self, path: &[u8], progress: &Progress) -> io::Result<FileResult> {
-        let is_declared =
-            convert_path(path).ancestors().any(|tree| self.visibility.is_captured_tree(tree));
-        let size = if is_declared { 0 } else { self.open_path(path)?.1.size };
-        // The requests of a match are sequential.
-        if size
-            > MAX_SYSTEM_FILE_BYTES.saturating_sub(self.system_file_bytes.load(Ordering::Relaxed))
-        {
-            return Ok(FileResult::Error(libc::EDQUOT));
-        }
-        let file = self.import_content(path, progress)?;
-        self.system_file_bytes.fetch_add(size, Ordering::Relaxed);
-        Ok(FileResult::OpenedFile(Box::new(file)))
-    }
-
     fn import_content(
         &self,
-        path: &[u8],
+        handle: &File,
+        path: &Path,
         progress: &Progress,
-    ) -> io::Result<(ContentReference, FileMetadata)> {
-        let (handle, metadata) = self.open_path(path)?;
-        match metadata.kind {
-            FileKind::Regular => {}
-            FileKind::Directory => return Err(Errno::ISDIR.into()),
-            FileKind::Symlink(_) => return Err(Errno::LOOP.into()),
-        }
-        let file = File::open(get_reopening_path(&handle))?;
+    ) -> io::Result<ContentReference> {
+        let file = File::open(get_reopening_path(handle))?;
         progress.record_advance();
         let (hash, size) = self.cache.import_file(&file, None, progress).map_err(|error| {
-            let (source, cache) =
-                (convert_path(path).display(), self.cache.get_directory().display());
+            let (source, cache) = (path.display(), self.cache.get_directory().display());
             io::Error::other(format!("cannot copy {source} to {cache}: {error}"))
         })?;
-        Ok((
-            ContentReference { hash, size, path: path.to_vec() },
-            FileMetadata { size, ..metadata },
-        ))
+        Ok(ContentReference { hash, size, path: path.as_os_str().as_bytes().to_vec() })
     }
+}
+
+/// Fails as soon as the visible files below `additions` exceed a limit, before any of them is copied.
+fn check_system_additions(
+    additions: &BTreeSet<PathBuf>,
+    visibility: &Visibility,
+    progress: &Progress,
+) -> io::Result<()> {
+    let (mut paths, mut entry_count, mut byte_count) = (Vec::from_iter(additions.clone()), 0, 0);
+    while let Some(path) = paths.pop() {
+        progress.record_advance();
+        let is_visible = visibility.get_child_access(&path, Access::Full) == Access::Full;
+        let Some(metadata) = path.symlink_metadata().ok().filter(|_| is_visible) else { continue };
+        if metadata.is_dir() {
+            let entries = fs::read_dir(&path).into_iter().flatten().flatten();
+            paths.extend(entries.map(|entry| entry.path()).take(MAX_TREE_ENTRY_COUNT));
+        }
+        (entry_count, byte_count) = (entry_count + 1, byte_count + metadata.len());
+        if entry_count + paths.len() > MAX_TREE_ENTRY_COUNT
+            || byte_count > MAX_SYSTEM_ADDITION_BYTES
+        {
+            let message = format!(
+                "a read path or working directory that contains system directories, such as / or /usr, \
+                 may add {MAX_TREE_ENTRY_COUNT} entries and {} GiB to them, which is exceeded at {}; \
+                 declare only the directories that the program needs",
+                MAX_SYSTEM_ADDITION_BYTES >> 30,
+                path.display()
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+    }
+    Ok(())
+}
+
+/// Opens `path` with `O_PATH`, or fails with `ENOENT` if `access` does not cover it.
+fn open_path(path: &Path, access: Access) -> io::Result<(File, FileMetadata)> {
+    let handle = open_handle(path)?;
+    let read_target = || Ok(rustix::fs::readlinkat(&handle, "", Vec::new())?.into_bytes());
+    let mut metadata = convert_metadata(&handle.metadata()?, access, read_target)?;
+    if access == Access::Full {
+        mark_unreadable_directory(path, &mut metadata);
+    }
+    Ok((handle, metadata))
 }
 
 /// Returns the errno of `error` if it follows from a path, and otherwise `error`.
@@ -424,10 +314,18 @@ pub(crate) fn convert_metadata(
     })
 }
 
-fn convert_inode_metadata(metadata: &Metadata) -> InodeMetadata {
-    let change_delay_nanoseconds = (metadata.ctime().saturating_sub(metadata.mtime()))
+/// Returns [`InodeMetadata::change_delay_nanoseconds`]. Each time is in seconds and nanoseconds.
+pub(crate) fn compute_change_delay(changed: (i64, i64), modified: (i64, i64)) -> i64 {
+    (changed.0.saturating_sub(modified.0))
         .saturating_mul(1_000_000_000)
-        .saturating_add(metadata.ctime_nsec() - metadata.mtime_nsec());
+        .saturating_add(changed.1 - modified.1)
+}
+
+fn convert_inode_metadata(metadata: &Metadata) -> InodeMetadata {
+    let change_delay_nanoseconds = compute_change_delay(
+        (metadata.ctime(), metadata.ctime_nsec()),
+        (metadata.mtime(), metadata.mtime_nsec()),
+    );
     let hard_links = (metadata.is_file() && metadata.nlink() > 1).then(|| {
         // The change time tells apart the files that have had this inode number, on any host.
         let version = (metadata.dev(), metadata.ino(), metadata.ctime(), metadata.ctime_nsec());

@@ -1,13 +1,12 @@
 //! Copying a declared directory into the cache, with an index that identifies its content.
 
 use std::fs::{self, Metadata};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use understudy_protocol::files::index::{EntryBody, IndexEntry, encode_index};
-use understudy_protocol::files::pack::MEMBER_ALIGNMENT_BYTES;
 use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
 
@@ -16,7 +15,7 @@ use crate::host_files::{
     convert_metadata, get_path_errno, mark_unreadable_directory, open_handle, read_directory,
 };
 use crate::visibility::Visibility;
-use crate::{ContentCache, MAX_VERIFICATION_AGE, Progress};
+use crate::{ContentCache, Progress};
 
 /// The bound on the entries of one tree. A larger tree is refused.
 pub(crate) const MAX_TREE_ENTRY_COUNT: usize = 1_000_000;
@@ -42,14 +41,10 @@ struct Group {
 
 impl Group {
     fn push_file(&mut self, source: SourceFile, entry_index: usize) {
-        self.byte_count += get_padded_size(&source);
+        self.byte_count += source.get_padded_size();
         self.sources.push(source);
         self.entry_indices.push(entry_index);
     }
-}
-
-fn get_padded_size(source: &SourceFile) -> u64 {
-    source.version.size.max(1).next_multiple_of(MEMBER_ALIGNMENT_BYTES as u64)
 }
 
 /// Returns whether a pack ends after `source`. It depends on no other file, so adding or changing a
@@ -57,7 +52,8 @@ fn get_padded_size(source: &SourceFile) -> u64 {
 fn is_pack_boundary(source: &SourceFile, root: &Path) -> bool {
     let relative_path = source.path.strip_prefix(root).unwrap_or(&source.path);
     let hash = blake3::hash(relative_path.as_os_str().as_bytes());
-    u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) % MEAN_PACK_BYTES < get_padded_size(source)
+    u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) % MEAN_PACK_BYTES
+        < source.get_padded_size()
 }
 
 /// The entries of a tree in index order, and its regular files, whose bodies are not known yet.
@@ -195,12 +191,8 @@ pub(crate) fn capture_tree(
         size: index.len() as u64,
         path: root.join("").into_os_string().into_vec(),
     };
-    if !cache.verify_content(&tree, MAX_VERIFICATION_AGE, progress)? {
-        progress.record_advance();
-        let mut writer = cache.begin_insert(&tree)?;
-        writer.write_all(&index)?;
-        writer.finish_insert()?;
-        progress.record_advance();
+    cache.insert_bytes(&tree, &index, progress)?;
+    if !cache.contains_content(&tree) {
         cache.insert_tree(&tree, &cache.list_tree_parts(&tree)?)?;
     }
     Ok((tree, index))

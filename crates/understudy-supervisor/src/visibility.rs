@@ -1,15 +1,15 @@
 //! The policy that decides which host paths a match may see.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
-use std::sync::{RwLock, RwLockReadGuard};
 
 use understudy_protocol::files::{ResolvedPaths, VIRTUAL_DIRECTORIES};
 use understudy_protocol::program::ProgramSpec;
 
+use crate::host_files::convert_path;
 use crate::interpreter::find_interpreter;
 
 /// The libraries and runtimes of the system. Only what every user may read is visible in them.
@@ -47,8 +47,8 @@ const SYSTEM_PATHS: &[&str] = &[
     "/etc/ssl/openssl.cnf",
     "/etc/timezone",
 ];
-/// The parts of the read path `/` that the system index covers, beside the system paths.
-const INDEXED_ROOT_DIRECTORIES: &[&str] = &["/etc", "/usr"];
+/// The directories that are not made of stored files. A match has its own.
+const VIRTUAL_FILE_SYSTEMS: &[&str] = &["/dev", "/sys"];
 /// The name prefixes of the directories in `/etc` that belong to language runtimes.
 const RUNTIME_CONFIGURATION_PREFIXES: &[&str] = &["java", "mono", "perl", "python"];
 /// The entries of `PREFIX` that belong to the installation of an executable in `PREFIX/bin`.
@@ -73,12 +73,10 @@ pub(crate) enum Access {
 }
 
 /// All paths in the sets are free of symbolic links before their last component.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Visibility {
-    /// The hidden paths as they were configured, which may contain symbolic links.
-    hidden_paths: Vec<PathBuf>,
-    /// Their current targets, and the earlier ones that still exist.
-    hidden_trees: RwLock<BTreeSet<PathBuf>>,
+    /// What the hidden paths led to at the start. A later secret is in no tree.
+    hidden_trees: BTreeSet<PathBuf>,
     /// The paths that the operator has named, and the installation of the program.
     declared_trees: BTreeSet<PathBuf>,
     /// The interpreters and their installations. The untrusted program names them, so only what every
@@ -100,9 +98,12 @@ pub(crate) enum CaptureScope {
     Whole,
     /// Its metadata. All that is visible in it is captured separately.
     Traversal,
-    /// Its metadata. It has further entries, which are read from the host when they are needed.
-    Partial,
+    /// Its metadata. Its further entries are those of the system tree.
+    System,
 }
+
+/// The paths that make up a tree, each with its scope.
+pub(crate) type CapturePlan = BTreeMap<PathBuf, CaptureScope>;
 
 impl Visibility {
     /// Returns what every program may see. `system_paths` replaces the system paths of this host.
@@ -110,10 +111,9 @@ impl Visibility {
         system_paths: Option<&[PathBuf]>,
         hidden_paths: impl Iterator<Item = &'a Path>,
     ) -> Self {
-        let mut visibility =
-            Self { hidden_paths: hidden_paths.map(Path::to_owned).collect(), ..Self::default() };
+        let mut visibility = Self::default();
         visibility.traversed_paths.insert("/".into());
-        visibility.resolve_hidden_paths();
+        hidden_paths.for_each(|path| visibility.hide_path(path));
         let runtime_configurations =
             fs::read_dir("/etc").into_iter().flatten().flatten().filter(|entry| {
                 let name = entry.file_name();
@@ -132,8 +132,9 @@ impl Visibility {
         visibility
     }
 
-    pub fn new<'a>(program: &ProgramSpec, hidden_paths: impl Iterator<Item = &'a Path>) -> Self {
-        let mut visibility = Self::for_system(None, hidden_paths);
+    /// Adds what `program` may see beside the system.
+    pub fn with_program(&self, program: &ProgramSpec) -> Self {
+        let mut visibility = self.clone();
         for path in &program.read_paths {
             let aliases = visibility.declare_path(Path::new(path), Access::Full);
             visibility.owned_paths.extend(aliases);
@@ -148,48 +149,15 @@ impl Visibility {
         visibility
     }
 
-    /// Adds full access to the canonical `trees`.
-    pub fn with_declared_trees(mut self, trees: &[PathBuf]) -> Self {
-        self.declared_trees.extend(trees.iter().cloned());
-        self
-    }
-
-    /// Returns the outermost declared directories that are indexed instead of captured.
-    pub fn list_indexed_trees(&self) -> Vec<PathBuf> {
-        let is_root_declared = self.declared_trees.contains(Path::new("/"));
-        let is_indexed = |path: &Path| {
-            let is_below_root = self.system_trees.contains(path)
-                || INDEXED_ROOT_DIRECTORIES.iter().any(|directory| path == *directory);
-            (self.declared_trees.contains(path) || is_root_declared && is_below_root)
-                && path != "/"
-                && self.system_paths.contains(path)
-                && path.is_dir()
-        };
-        let trees = self.system_paths.iter().filter(|path| is_indexed(path));
-        trees.filter(|path| !path.ancestors().skip(1).any(is_indexed)).cloned().collect()
-    }
-
-    pub fn is_declared_tree(&self, path: &Path) -> bool {
-        self.declared_trees.contains(path)
-    }
-
-    /// Hides what the hidden paths lead to now. A path may be created, or a link changed, at any time.
-    pub fn resolve_hidden_paths(&self) {
-        let mut trees = self.read_hidden_trees().clone();
-        trees.retain(|tree| tree.try_exists().unwrap_or(true));
-        let resolve_path = |path| fs::canonicalize(path).or_else(|_| std::path::absolute(path));
-        trees.extend(self.hidden_paths.iter().flat_map(resolve_path));
-        *self.hidden_trees.write().expect("lock is not poisoned") = trees;
-    }
-
-    fn read_hidden_trees(&self) -> RwLockReadGuard<'_, BTreeSet<PathBuf>> {
-        self.hidden_trees.read().expect("lock is not poisoned")
+    /// Hides what `path` leads to now.
+    pub fn hide_path(&mut self, path: &Path) {
+        self.hidden_trees.extend(fs::canonicalize(path).or_else(|_| std::path::absolute(path)));
     }
 
     pub fn get_access(&self, path: &Path) -> Access {
         let is_within =
             |trees: &BTreeSet<PathBuf>| path.ancestors().any(|tree| trees.contains(tree));
-        if is_within(&self.read_hidden_trees()) {
+        if is_within(&self.hidden_trees) {
             Access::Hidden
         } else if is_within(&self.declared_trees) {
             Access::Full
@@ -202,11 +170,7 @@ impl Visibility {
         }
     }
 
-    pub fn is_hidden_tree(&self, path: &Path) -> bool {
-        self.read_hidden_trees().contains(path)
-    }
-
-    pub fn is_in_system_tree(&self, path: &Path) -> bool {
+    fn is_in_system_tree(&self, path: &Path) -> bool {
         path.ancestors().any(|tree| self.system_trees.contains(tree))
     }
 
@@ -215,16 +179,13 @@ impl Visibility {
         self.system_paths.contains(path) || self.is_in_system_tree(path)
     }
 
-    /// Returns the outermost system trees, and the paths on the way to them.
-    pub fn iterate_system_roots(&self) -> impl Iterator<Item = &Path> {
-        let paths = self.system_paths.iter().map(PathBuf::as_path);
-        paths.filter(|path| !path.parent().is_some_and(|parent| self.is_in_system_tree(parent)))
-    }
-
     /// Like [`Self::get_access`] for a `path` whose parent has `parent_access`.
     pub fn get_child_access(&self, path: &Path, parent_access: Access) -> Access {
         match parent_access {
-            Access::Full if !self.is_hidden_tree(path) => Access::Full,
+            _ if self.hidden_trees.contains(path) => Access::Hidden,
+            Access::Full => Access::Full,
+            Access::IfWorldReadable if self.declared_trees.contains(path) => Access::Full,
+            Access::IfWorldReadable => Access::IfWorldReadable,
             _ => self.get_access(path),
         }
     }
@@ -251,32 +212,62 @@ impl Visibility {
         }
     }
 
-    /// Returns whether a match captures `path` with all that it contains.
-    pub fn is_captured_tree(&self, path: &Path) -> bool {
-        // These hold far more than a match reads, or are not made of stored files.
-        let is_system_directory = || {
-            (self.system_paths.contains(path) && path.is_dir())
-                || path == "/dev"
-                || path.starts_with("/sys")
+    /// Returns a value that identifies the paths of `plan` without the hidden ones.
+    pub fn hash_scope(&self, plan: &CapturePlan) -> [u8; 32] {
+        let is_in_plan = |path: &&PathBuf| {
+            plan.contains_key(*path)
+                || path.ancestors().any(|it| plan.get(it) == Some(&CaptureScope::Whole))
         };
-        (self.declared_trees.contains(path) || self.interpreter_trees.contains(path))
-            && !is_system_directory()
+        let hidden_trees: Vec<_> = self.hidden_trees.iter().filter(is_in_plan).collect();
+        blake3::hash(format!("{plan:?} {hidden_trees:?}").as_bytes()).into()
     }
 
-    /// Returns the paths that a match captures when it starts. A path precedes its ancestors.
-    pub fn list_captured_paths(&self) -> Vec<(&Path, CaptureScope)> {
-        let is_whole = |path: &Path| self.is_captured_tree(path);
-        let paths = self.traversed_paths.iter().rev().map(PathBuf::as_path);
-        let paths = paths.filter(|path| !path.ancestors().skip(1).any(is_whole));
-        paths
-            .filter_map(|path| match self.get_access(path) {
-                Access::Hidden => None,
-                _ if is_whole(path) => Some((path, CaptureScope::Whole)),
-                Access::Traversal if !self.system_paths.contains(path) => {
-                    Some((path, CaptureScope::Traversal))
-                }
-                _ => Some((path, CaptureScope::Partial)),
+    /// Returns the paths of the system tree.
+    pub fn plan_system_tree(&self) -> CapturePlan {
+        let get_scope = |path: &PathBuf| match self.system_trees.contains(path) {
+            true => (path.clone(), CaptureScope::Whole),
+            false => (path.clone(), CaptureScope::Traversal),
+        };
+        self.system_paths.iter().map(get_scope).collect()
+    }
+
+    /// Returns what the read paths that are or contain system directories show beside the system tree.
+    /// `private_paths` are the entries that the system tree omits for their permissions.
+    pub fn list_system_additions(&self, private_paths: &[Vec<u8>]) -> BTreeSet<PathBuf> {
+        let is_declared = |path: &Path| self.get_access(path) == Access::Full;
+        let directories = self.system_paths.iter().filter(|path| {
+            is_declared(path) && !self.is_in_system_tree(path) && !path.is_symlink()
+        });
+        let entries = directories.flat_map(fs::read_dir).flatten().flatten();
+        let paths = entries
+            .map(|entry| entry.path())
+            .chain(private_paths.iter().map(|path| convert_path(path).to_owned()));
+        paths.filter(|path| is_declared(path) && self.is_copyable(path)).collect()
+    }
+
+    fn is_copyable(&self, path: &Path) -> bool {
+        !(self.system_paths.contains(path) && path.is_dir())
+            && (path.starts_with("/dev/shm")
+                || !VIRTUAL_FILE_SYSTEMS.iter().any(|directory| path.starts_with(directory)))
+    }
+
+    /// Returns the paths that a match captures when it starts, with its `system_additions`.
+    pub fn plan_declared_paths(&self, system_additions: &BTreeSet<PathBuf>) -> CapturePlan {
+        let is_whole = |path: &Path| {
+            let trees = [&self.declared_trees, &self.interpreter_trees, system_additions];
+            trees.iter().any(|trees| trees.contains(path)) && self.is_copyable(path)
+        };
+        let get_scope = |path: &Path| match path {
+            _ if is_whole(path) => CaptureScope::Whole,
+            _ if self.is_system_path(path) => CaptureScope::System,
+            _ => CaptureScope::Traversal,
+        };
+        (self.traversed_paths.iter().chain(system_additions))
+            .flat_map(|path| path.ancestors())
+            .filter(|path| {
+                self.get_access(path) != Access::Hidden && !path.ancestors().skip(1).any(is_whole)
             })
+            .map(|path| (path.to_owned(), get_scope(path)))
             .collect()
     }
 

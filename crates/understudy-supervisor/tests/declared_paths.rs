@@ -18,7 +18,9 @@ use understudy_protocol::recording::RecordingReader;
 use understudy_supervisor::runner::{
     LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions, transfer_snapshot,
 };
-use understudy_supervisor::{ContentCache, ContentPolicy, HostFiles, Launcher, Progress};
+use understudy_supervisor::{
+    ContentCache, ContentPolicy, HostFiles, Launcher, Progress, SystemFiles, find_hash_directory,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -104,7 +106,7 @@ impl Fixture {
         cache: &Arc<ContentCache>,
         hidden_paths: &[PathBuf],
     ) -> ContentReference {
-        let files = HostFiles::new(&self.create_shell(""), cache.clone(), hidden_paths);
+        let files = open_host_files(&self.create_shell(""), cache.clone(), hidden_paths);
         let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
         let trees = results.iter().filter_map(FileResult::get_content).filter(|it| it.is_tree());
         let [tree] = trees.cloned().collect::<Vec<_>>().try_into().unwrap();
@@ -114,7 +116,18 @@ impl Fixture {
 
 fn create_cache() -> (Arc<ContentCache>, TempDir) {
     let directory = TempDir::new().unwrap();
-    (Arc::new(ContentCache::open_directory(directory.path()).unwrap()), directory)
+    (Arc::new(ContentCache::open_directory(directory.path(), 1 << 30).unwrap()), directory)
+}
+
+fn open_host_files(
+    program: &ProgramSpec,
+    cache: Arc<ContentCache>,
+    hidden_paths: &[PathBuf],
+) -> HostFiles {
+    let system_files =
+        SystemFiles::new(hidden_paths.to_vec(), find_hash_directory(None).as_deref());
+    let system = system_files.capture_tree(Duration::ZERO, &Progress::default(), &mut |_| {});
+    HostFiles::new(program, system.unwrap(), cache, &Progress::default()).unwrap()
 }
 
 fn start_capturing(program: ProgramSpec) -> LocalRunner {
@@ -236,9 +249,8 @@ fn another_host_builds_the_unchanged_parts_of_a_tree_from_its_own_files() {
     fixture.write_file("game/textures/7", vec![0xff; 2 << 20]);
 
     let copy_entry = |content: &ContentReference| {
-        let mut writer = target.begin_insert(content).unwrap();
-        std::io::copy(&mut source.open_content(&content.hash).unwrap(), &mut writer).unwrap();
-        writer.flush().and_then(|()| writer.finish_insert()).unwrap();
+        let bytes = source.read_entry(&content.hash).unwrap();
+        target.insert_bytes(content, &bytes, &Progress::default()).unwrap();
     };
     copy_entry(&tree);
     let parts = target.list_tree_parts(&tree).unwrap();
@@ -274,8 +286,7 @@ fn hidden_paths_and_special_files_stay_out_of_a_tree() {
     let tree = fixture.capture_tree(&cache, &[fixture.get_path("game/state")]);
     let parts = cache.list_tree_parts(&tree).unwrap();
     for hash in parts.iter().map(|part| part.content.hash).chain([tree.hash]) {
-        let mut bytes = Vec::new();
-        cache.open_content(&hash).unwrap().read_to_end(&mut bytes).unwrap();
+        let bytes = cache.read_entry(&hash).unwrap();
         assert!(!bytes.windows(6).any(|window| window == b"secret"));
     }
     assert_eq!(parts.iter().map(|part| part.members.len().max(1)).sum::<usize>(), 4);
@@ -284,24 +295,25 @@ fn hidden_paths_and_special_files_stay_out_of_a_tree() {
 #[test]
 fn system_directories_are_not_copied_but_a_directory_within_them_is() {
     let (cache, _directory) = create_cache();
-    let read_paths = ["/", "/usr", "/usr/share", "/etc", "/usr/share/common-licenses"];
+    let read_paths = ["/usr/games", "/usr/share/common-licenses"];
     let program = ProgramSpec {
         read_paths: read_paths.map(String::from).into(),
         ..ProgramSpec::new("/usr/bin/true", Vec::new())
     };
-    let files = HostFiles::new(&program, cache, &[]);
+    let files = open_host_files(&program, cache, &[]);
     let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
     let describe_result = |result: &FileResult| {
         let FileResult::Declaration(declaration) = result else { panic!("{result:?}") };
-        format!("{} {}", declaration.path.escape_ascii(), declaration.source == PathSource::Host)
+        let is_lazy = matches!(declaration.source, PathSource::LazyTree(_));
+        format!("{} {is_lazy}", declaration.path.escape_ascii())
     };
     let expected = [
         "/usr/share/common-licenses false",
         "/usr/share true",
+        "/usr/games true",
         "/usr/bin/true false",
         "/usr/bin true",
         "/usr true",
-        "/etc true",
         "/ true",
     ];
     assert_eq!(results.iter().map(describe_result).collect::<Vec<_>>(), expected);
@@ -312,7 +324,7 @@ fn paths_that_exceed_the_free_space_are_refused_before_they_are_copied() {
     for name in ["game/huge", "settings"] {
         let (fixture, (cache, directory)) = (Fixture::new(1), create_cache());
         fs::File::create(fixture.get_path(name)).unwrap().set_len(8 << 40).unwrap();
-        let files = HostFiles::new(&fixture.create_shell(""), cache, &[]);
+        let files = open_host_files(&fixture.create_shell(""), cache, &[]);
         let error = files.capture_declared_paths(false, &Progress::default()).unwrap_err();
         assert!(error.to_string().contains("bytes are needed"), "{error}");
         let sizes =
@@ -327,7 +339,7 @@ fn only_a_recording_limits_the_length_of_an_index() {
     for index in 0..3300 {
         symlink("x".repeat(4000), fixture.get_path(&format!("game/link-{index}"))).unwrap();
     }
-    let files = HostFiles::new(&fixture.create_shell(""), cache, &[]);
+    let files = open_host_files(&fixture.create_shell(""), cache, &[]);
     files.capture_declared_paths(false, &Progress::default()).unwrap();
     let error = files.capture_declared_paths(true, &Progress::default()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::InvalidInput, "{error}");
@@ -345,16 +357,13 @@ os.mkdir("game")
 open("backup/maps/1", "a").write("appended")
 os.chmod("settings", 0o600)
 "#;
-    // Files that only `/` covers come from the host on request.
     for is_captured in [true, false] {
         let fixture = Fixture::new(3);
         let mut program = fixture.create_program(&["/usr/bin/python3", "-c", SCRIPT]);
-        let paths = match is_captured {
-            true => vec![fixture.0.path().to_owned()],
-            false => vec!["/".into(), fixture.get_path("undeclared")],
-        };
-        program.read_paths = paths.iter().map(|path| path.display().to_string()).collect();
-        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        program.read_paths = vec![fixture.0.path().display().to_string()];
+        let options =
+            RunnerOptions { captures_declared_paths: is_captured, ..RunnerOptions::default() };
+        let mut runner = LocalRunner::new(program, options).unwrap();
         assert_eq!(runner.run_to_exit(TIMEOUT).unwrap(), ExitStatus::Exited(0));
         let output = TempDir::new().unwrap();
         runner.get_process().snapshots.export_files(output.path()).unwrap();
@@ -428,11 +437,13 @@ for name in ["game/deep", "game/maps", "private"]:
     let mut program = fixture.create_program(&["/usr/bin/python3", "-c", SCRIPT]);
     program.read_paths =
         ["game", "private"].map(|name| fixture.get_path(name).display().to_string()).into();
-    let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
-    // Capabilities belong to a thread, and this one answers the file requests.
+    let options =
+        RunnerOptions { host: Some(LocalHost::new().unwrap()), ..RunnerOptions::default() };
+    // Capabilities belong to a thread, and this one captures the files.
     let mut capabilities = rustix::thread::capabilities(None).unwrap();
     capabilities.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
     rustix::thread::set_capabilities(None, capabilities).unwrap();
+    let mut runner = LocalRunner::new(program, options).unwrap();
     let status = runner.run_to_exit(TIMEOUT).unwrap();
     modes.iter().for_each(|(name, _)| set_mode(name, 0o700));
     assert_eq!(status, ExitStatus::Exited(0), "{}", runner.get_transcript().stderr.escape_ascii());
@@ -465,7 +476,7 @@ for version in b"12":
         writer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         let mut hashes = Vec::new();
         for fixture in &fixtures {
-            let files = HostFiles::new(&fixture.create_shell(""), cache.clone(), &[]);
+            let files = open_host_files(&fixture.create_shell(""), cache.clone(), &[]);
             let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
             for content in results.iter().filter_map(FileResult::get_content) {
                 if content.is_tree() {

@@ -1,11 +1,11 @@
 //! What a match may see of its host, and the cache of what it has read.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +13,13 @@ use tempfile::TempDir;
 use understudy_protocol::files::{ContentReference, FileKind, FileRequest, FileResult};
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::program::ProgramSpec;
-use understudy_supervisor::{ContentCache, HostFiles, Progress};
+use understudy_supervisor::{ContentCache, HostFiles, LazyFiles, Progress, SystemFiles};
 
 /// A directory tree in which each file contains its own relative path.
 struct Host {
     root: TempDir,
     cache: Arc<ContentCache>,
+    system_files: SystemFiles,
 }
 
 impl Host {
@@ -30,7 +31,11 @@ impl Host {
             fs::write(path, name).unwrap();
         }
         Self {
-            cache: Arc::new(ContentCache::open_directory(root.path().join("cache")).unwrap()),
+            cache: Arc::new(
+                ContentCache::open_directory(root.path().join("cache"), 1 << 30).unwrap(),
+            ),
+            system_files: SystemFiles::new(vec![root.path().join("state")], None)
+                .with_system_paths(vec!["/usr/share/common-licenses".into()]),
             root,
         }
     }
@@ -54,27 +59,37 @@ impl Host {
         ProgramSpec { read_paths, ..ProgramSpec::new(convert_name(&program), Vec::new()) }
     }
 
-    fn open_files(&self, program: &ProgramSpec) -> HostFiles {
-        HostFiles::new(program, self.cache.clone(), &[self.get_path("state")])
+    fn start_match(&self, program: &ProgramSpec) -> io::Result<HostFiles> {
+        let progress = Progress::default();
+        let system = self.system_files.capture_tree(Duration::ZERO, &progress, &mut |_| {})?;
+        HostFiles::new(program, system, self.cache.clone(), &progress)
     }
 
-    fn import_content(&self, files: &HostFiles, name: &str) -> Option<ContentReference> {
-        match files.resolve_request(&FileRequest::Content(self.encode_path(name))).unwrap() {
-            FileResult::OpenedFile(file) => Some(file.0),
-            _ => None,
-        }
+    fn open_files(&self, program: &ProgramSpec) -> LazyFiles {
+        self.start_match(program).unwrap().hash_declared_paths().unwrap()
     }
 
-    fn list_names(&self, files: &HostFiles, name: &str) -> Vec<String> {
-        let result = files.resolve_request(&FileRequest::Listing(self.encode_path(name))).unwrap();
+    fn import_content(&self, files: &LazyFiles, name: &str) -> Option<ContentReference> {
+        let request = FileRequest::Content(self.encode_path(name));
+        files
+            .resolve_locally(&request, &self.system_files, &self.cache)
+            .unwrap()
+            .get_content()
+            .cloned()
+    }
+
+    fn import_original(&self, reference: &ContentReference) -> bool {
+        self.cache.import_original(reference, &Progress::default()).unwrap()
+    }
+
+    fn list_names(&self, files: &LazyFiles, name: &str) -> Vec<String> {
+        let result = files.answer_request(&FileRequest::Listing(self.encode_path(name)));
         let FileResult::Listing(entries) = result else { panic!("{result:?}") };
         entries.into_iter().map(|entry| String::from_utf8(entry.name).unwrap()).collect()
     }
 
     fn read_cached_text(&self, reference: &ContentReference) -> String {
-        let mut text = String::new();
-        self.cache.open_content(&reference.hash).unwrap().read_to_string(&mut text).unwrap();
-        text
+        String::from_utf8(self.cache.read_entry(&reference.hash).unwrap()).unwrap()
     }
 }
 
@@ -88,10 +103,10 @@ fn shows_only_the_executable_the_read_paths_and_their_ancestors() {
     assert_eq!(host.list_names(&files, "game/maps"), ["a", "b"]);
     assert!(host.import_content(&files, "game/maps/a").is_some());
     for name in ["game/notes", "other/file", "other", "game/maps/../notes"] {
-        let result = files.resolve_request(&FileRequest::Metadata(host.encode_path(name))).unwrap();
+        let result = files.answer_request(&FileRequest::Metadata(host.encode_path(name)));
         assert_eq!(result, FileResult::Error(libc::ENOENT), "{name}");
     }
-    let result = files.resolve_request(&FileRequest::Metadata(b"/usr/lib".to_vec())).unwrap();
+    let result = files.answer_request(&FileRequest::Metadata(b"/usr/share".to_vec()));
     assert!(
         matches!(result, FileResult::Metadata(metadata) if metadata.kind == FileKind::Directory)
     );
@@ -110,18 +125,20 @@ fn hides_the_state_and_the_cache_within_a_read_path() {
 }
 
 #[test]
-fn hides_each_target_that_a_hidden_path_gets_after_the_start() {
+fn no_secret_behind_a_later_target_of_a_hidden_path_is_visible() {
     let host = Host::new(&["server", "first/key", "second/key"]);
-    let files = host.open_files(&host.create_spec("server", &[""]));
-    assert!(host.import_content(&files, "first/key").is_some());
-    symlink("first", host.get_path("state")).unwrap();
-    assert_eq!(host.import_content(&files, "first/key"), None);
-    fs::remove_file(host.get_path("state")).unwrap();
-    symlink("second", host.get_path("state")).unwrap();
-    assert_eq!(
-        ["first/key", "second/key"].map(|name| host.import_content(&files, name)),
-        [None, None]
-    );
+    let program = host.create_spec("server", &[""]);
+    let earlier_files = host.open_files(&program);
+    for (target, other) in [("first", "second"), ("second", "first")] {
+        symlink(target, host.get_path("state")).unwrap();
+        for name in ["key", "new-key"].map(|name| format!("{target}/{name}")) {
+            host.write_file(&name, "secret", 0o600);
+            assert_eq!(host.import_content(&earlier_files, &name), None);
+            assert_eq!(host.import_content(&host.open_files(&program), &name), None);
+        }
+        fs::remove_file(host.get_path("state")).unwrap();
+        assert!(host.list_names(&earlier_files, "").contains(&other.to_owned()));
+    }
 }
 
 #[test]
@@ -159,8 +176,17 @@ fn a_script_cannot_name_a_file_as_its_interpreter_to_read_it() {
     ] {
         host.write_file("secret", content, mode);
         host.write_file("server", &line, 0o755);
-        let files = host.open_files(&host.create_spec("server", &[]));
-        assert_eq!(host.import_content(&files, "secret"), None, "{line} {content} {mode:o}");
+        match host.start_match(&host.create_spec("server", &[])) {
+            Ok(files) => {
+                let files = files.hash_declared_paths().unwrap();
+                assert_eq!(
+                    host.import_content(&files, "secret"),
+                    None,
+                    "{line} {content} {mode:o}"
+                );
+            }
+            Err(error) => assert!(mode == 0o700 && error.to_string().contains("--read"), "{error}"),
+        }
     }
 }
 
@@ -171,7 +197,7 @@ fn shows_the_private_files_of_an_interpreter_only_if_they_are_declared() {
     host.write_file("venv/lib/private.py", "", 0o600);
     host.write_file("server", &format!("#!{}", host.get_path("venv/bin/python").display()), 0o755);
     let capture_files = |read_paths| {
-        let files = host.open_files(&host.create_spec("server", read_paths));
+        let files = host.start_match(&host.create_spec("server", read_paths))?;
         files.capture_declared_paths(true, &Progress::default()).map(|results| {
             let has_name = |part: &[u8]| part.windows(10).any(|it| it == b"private.py");
             results.iter().any(|it| matches!(it, FileResult::IndexPart(part) if has_name(part)))
@@ -201,13 +227,15 @@ fn keeps_content_when_its_file_is_overwritten() {
     let files = host.open_files(&host.create_spec("server", &[]));
     let original = host.import_content(&files, "server").unwrap();
     fs::write(host.get_path("server"), "second").unwrap();
+    assert_eq!(host.import_content(&files, "server").unwrap(), original);
+    let files = host.open_files(&host.create_spec("server", &[]));
     let replacement = host.import_content(&files, "server").unwrap();
     assert_eq!(host.read_cached_text(&original), "server");
     assert_eq!(host.read_cached_text(&replacement), "second");
 
     let other_host = Host::new(&[]);
-    assert!(!other_host.cache.import_from_path(&original));
-    assert!(other_host.cache.import_from_path(&replacement));
+    assert!(!other_host.import_original(&original));
+    assert!(other_host.import_original(&replacement));
 }
 
 #[test]
@@ -232,7 +260,7 @@ fn inserts_only_the_announced_content_and_removes_only_unused_content() {
     assert_eq!(host.read_cached_text(&reference), "server");
     host.cache.remove_unused(&HashSet::new(), Duration::ZERO).unwrap();
     assert!(!host.cache.contains_hash(&reference.hash));
-    assert!(host.cache.open_content(&reference.hash).is_err());
+    assert!(host.cache.read_entry(&reference.hash).is_err());
 }
 
 #[test]
@@ -240,48 +268,8 @@ fn a_reference_does_not_import_other_content_at_its_path() {
     let host = Host::new(&["key"]);
     let hash = ContentHash([7; 32]);
     let reference = ContentReference { hash, size: 3, path: host.encode_path("key") };
-    assert!(!host.cache.import_from_path(&reference));
+    assert!(!host.import_original(&reference));
     assert_eq!(fs::read_dir(host.cache.get_directory()).unwrap().count(), 0);
-}
-
-/// Inverts the last byte of the file at `path`.
-fn invert_last_byte(path: &Path) {
-    let mut bytes = fs::read(path).unwrap();
-    *bytes.last_mut().unwrap() ^= 0xff;
-    fs::write(path, bytes).unwrap();
-}
-
-#[test]
-fn a_new_match_replaces_damaged_cache_entries() {
-    let host = Host::new(&["server", "maps/a", "maps/b"]);
-    fs::write(host.get_path("maps/large"), vec![1; 5 << 20]).unwrap();
-    let capture_paths = || {
-        let files = host.open_files(&host.create_spec("server", &["maps"]));
-        files.capture_declared_paths(false, &Progress::default()).unwrap();
-        let paths = fs::read_dir(host.get_path("cache")).unwrap().map(|it| it.unwrap().path());
-        paths
-            .map(|path| (path.clone(), blake3::hash(&fs::read(path).unwrap())))
-            .collect::<BTreeMap<_, _>>()
-    };
-    let faults: [fn(&Path); 3] = [
-        invert_last_byte,
-        |path| fs::write(path, "").unwrap(),
-        |path| fs::remove_file(path).unwrap(),
-    ];
-    // The cache remembers an import only if its source is older than 2 s.
-    for source_age in [Duration::ZERO, Duration::from_millis(2_100)] {
-        std::thread::sleep(source_age);
-        let expected = capture_paths();
-        assert_eq!(expected.len(), 4, "expected two files, a pack and an index");
-        for damage_entry in faults {
-            expected.keys().for_each(|path| damage_entry(path));
-            assert_eq!(capture_paths(), expected);
-            for &hash in expected.values() {
-                let file = host.cache.find_open_content(&ContentHash(hash.into())).unwrap();
-                assert_eq!(blake3::Hasher::new().update_reader(file).unwrap().finalize(), hash);
-            }
-        }
-    }
 }
 
 /// Returns the number of bytes that this thread has read.
@@ -297,7 +285,7 @@ fn matches_that_share_a_file_do_not_each_read_its_cache_entry() {
     fs::write(host.get_path("maps/large"), vec![1; FILE_BYTES]).unwrap();
     let count_bytes_of_start = || {
         let (files, earlier_count) =
-            (host.open_files(&host.create_spec("server", &["maps"])), count_read_bytes());
+            (host.start_match(&host.create_spec("server", &["maps"])).unwrap(), count_read_bytes());
         files.capture_declared_paths(false, &Progress::default()).unwrap();
         count_read_bytes() - earlier_count
     };

@@ -106,7 +106,7 @@ fn a_listing_that_exceeds_one_record_is_complete() {
 }
 
 #[test]
-fn a_system_file_that_changes_before_its_first_open_has_the_metadata_of_its_content() {
+fn a_file_that_is_gone_before_its_first_open_gives_an_error_until_it_returns() {
     let root = create_directory("/tmp");
     let write_version = |content, seconds| {
         let path = root.path().join("rules");
@@ -118,24 +118,15 @@ fn a_system_file_that_changes_before_its_first_open_has_the_metadata_of_its_cont
     let script = r#"
 print(os.stat("rules").st_mtime)
 time.sleep(1)
+try: open("rules")
+except OSError as error: print(error.strerror, os.stat("rules").st_mtime)
+time.sleep(1)
 print(open("rules").read(), os.stat("rules").st_mtime)
 "#;
     let mut runner = start_script(script, root.path(), &[root.path().into()], false);
     runner.run_until(TIMEOUT, |transcript| !transcript.stdout.is_empty()).unwrap();
     write_version("new", 2);
-    assert_eq!(read_output(runner), "1.0\nnew 2.0\n");
-}
-
-#[test]
-fn a_system_file_beyond_the_quota_is_not_copied() {
-    let root = create_directory("/tmp");
-    fs::File::create(root.path().join("huge")).unwrap().set_len(1 << 40).unwrap();
-    fs::create_dir(root.path().join("game")).unwrap();
-    let script = r#"
-try: open("huge")
-except OSError as error: print(error.strerror)
-"#;
-    let read_paths = ["/".into(), root.path().join("game")];
-    let output = read_output(start_script(script, root.path(), &read_paths, true));
-    assert_eq!(output, "Disk quota exceeded\n");
+    runner.run_until(TIMEOUT, |transcript| transcript.stdout.ends_with(b"handle 1.0\n")).unwrap();
+    write_version("old", 3);
+    assert_eq!(read_output(runner), "1.0\nStale file handle 1.0\nold 1.0\n");
 }

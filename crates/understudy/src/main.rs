@@ -6,6 +6,7 @@ mod findings;
 mod logging;
 mod output;
 mod program;
+mod system_hashes;
 
 use std::io;
 use std::process::ExitCode;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tokio::sync::mpsc;
@@ -18,7 +18,8 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{
-    ContentCache, ContentPolicy, Launcher, SystemScanner, get_compatibility_class,
+    ContentCache, ContentPolicy, Launcher, Progress, SystemFiles, find_hash_directory,
+    get_compatibility_class,
 };
 
 use super::Node;
@@ -38,7 +39,9 @@ use crate::retention::run_pool_expiry;
 use crate::retention::run_retention;
 use crate::shard::{BacklogTracker, Mailbox, ShardResources, spawn_shard};
 use crate::spare_pool::SparePool;
-use crate::transfer::{TransferScheduler, accept_links};
+use crate::transfer::{TransferScheduler, accept_links, run_tree_completion};
+
+const HASH_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the paths that hold secrets or the data of other matches.
 fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
@@ -52,6 +55,20 @@ fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
         paths.push(tls.key_path.clone());
     }
     paths
+}
+
+/// Returns the system files once they are hashed, so that no match waits for that.
+fn hash_system_files(config: &AgentConfig) -> std::io::Result<SystemFiles> {
+    let hash_directory = find_hash_directory(Some(config.state_directory.join("hashes")));
+    let system_files = SystemFiles::new(list_hidden_paths(config), hash_directory.as_deref());
+    let mut logged_at: Option<Instant> = None;
+    system_files.refresh_tree(&Progress::default(), &mut |progress| {
+        if logged_at.is_none_or(|logged_at| logged_at.elapsed() >= HASH_LOG_INTERVAL) {
+            tracing::info!(progress.hashed_bytes, progress.total_bytes, "hashing the system files");
+            logged_at = Some(Instant::now());
+        }
+    })?;
+    Ok(system_files)
 }
 
 impl Node {
@@ -81,14 +98,22 @@ impl Node {
         let store = MatchStore::open_store(state_directory.join("matches"))
             .with_context(describe_directory)?;
         let content_cache = Arc::new(
-            ContentCache::open_directory(state_directory.join("content"))
-                .with_context(describe_directory)?,
+            ContentCache::open_directory(
+                state_directory.join("content"),
+                limits.get_memory_capacity_bytes(),
+            )
+            .with_context(describe_directory)?,
         );
+        let system_files = tokio::task::spawn_blocking({
+            let config = config.clone();
+            move || hash_system_files(&config)
+        });
         let launcher = Launcher::new(content_cache.clone(), ContentPolicy::Isolated)
             .context("cannot prepare the match runtime")?;
         run_test_program(state_directory)
             .await
             .context("this host cannot run matches (see `understudy doctor`)")?;
+        let system_files = Arc::new(system_files.await??);
         let peer_sockets = bind_peer_sockets(config.peer_address, shard_count)
             .with_context(|| format!("cannot bind peer_address {}", config.peer_address))?;
         let player_sockets = bind_steered_sockets(config.player_address, shard_count)
@@ -141,12 +166,9 @@ impl Node {
             membership.clone(),
             metrics.clone(),
         );
-        let system_scanner = Arc::new(SystemScanner::new(list_hidden_paths(config)));
-        system_scanner.start_refreshing()?;
         let host = Arc::new(Host {
             identity,
             cluster_key,
-            hidden_paths: list_hidden_paths(config),
             drain_timeout: config.limits.get_drain_timeout(),
             runtime: tokio::runtime::Handle::current(),
             arbiter: arbiter.clone(),
@@ -158,7 +180,8 @@ impl Node {
             gateways: Default::default(),
             launcher,
             content_cache,
-            system_scanner,
+            system_files,
+            tree_copies: Default::default(),
             content_acquisitions: Default::default(),
             store,
             load: Arc::new(load),
@@ -197,6 +220,7 @@ impl Node {
         tokio::spawn(arbiter.monitor_shards());
         tokio::spawn(accept_links(host.clone(), listener));
         tokio::spawn(run_pool_expiry(host.clone()));
+        tokio::spawn(run_tree_completion(host.clone()));
         tokio::spawn(run_heap_trimming());
         let membership = host.membership.clone();
         tokio::spawn(monitor_directory(state_directory.clone(), move |reason| {

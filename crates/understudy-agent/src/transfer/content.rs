@@ -3,10 +3,10 @@
 //! The host that lacks content pulls it. One acquisition serves all matches that need the same content,
 //! and outlives a transfer that is cancelled.
 
-mod verification;
+mod holders;
+mod lazy_trees;
 
-use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::io::{Read, Write};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,10 +24,17 @@ use understudy_protocol::codec::decode_value;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::records::HostIdentity;
-use understudy_supervisor::{MAX_VERIFICATION_AGE, Progress, TreePart};
+use understudy_protocol::time::WallTime;
+use understudy_supervisor::{ContentReader, Progress, TreePart};
 
+use self::holders::Peer;
+pub(super) use self::holders::answer_query;
+pub(crate) use self::holders::fetch_from_any_host;
+use self::lazy_trees::complete_tree;
+pub(crate) use self::lazy_trees::{TreeCopies, run_tree_completion};
 use super::acquisitions::{Acquisition, AwaitedSource};
 use super::messages::{ContentOffer, Reply, Request};
+use crate::clock::read_wall_time;
 use crate::disk::{
     FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
 };
@@ -87,35 +94,31 @@ pub(super) async fn accept_contents(
     link: &mut Link,
     offer: ContentOffer,
     kind: TransferKind,
+    match_created_at: WallTime,
     record_progress: impl Fn(),
 ) -> anyhow::Result<()> {
     let is_urgent = kind == TransferKind::Foreground;
     let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
-    let source =
-        ContentSource { host: host.clone(), source: offer.source, priority, stalled_source: None };
-    // Players wait for a repair, and the pages of a spare are refreshed many times.
-    let verifies_first = !is_urgent && kind != TransferKind::Staging;
+    let source = ContentSource::new(host, offer.source, priority);
+    let check_space = async |byte_count| match kind {
+        TransferKind::SecondSpare => Ok(require_second_spare_space(host, byte_count).await?),
+        _ => anyhow::Ok(()),
+    };
     let mut acquisition = pin!(async {
-        if verifies_first {
-            source.verify_contents(offer.contents.clone(), MAX_VERIFICATION_AGE).await?;
-        } else if let Err(error) =
-            source.verify_contents(offer.contents.clone(), Duration::MAX).await
-        {
-            // Each open by a process repeats this comparison.
-            tracing::debug!("cannot search the cache for changed entries: {error:#}");
+        // Players wait for a repair, and a spare that holds pages runs nothing. A process verifies what it opens.
+        if !is_urgent && kind != TransferKind::Staging {
+            source.preload_contents(offer.contents.clone()).await?;
         }
         for content in offer.contents.iter() {
             if kind == TransferKind::SecondSpare && !host.content_cache.contains_content(content) {
-                require_second_spare_space(host, source.count_missing_bytes(content).await?)
-                    .await?;
+                check_space(source.count_missing_bytes(content).await?).await?;
             }
             source.acquire_content(content).await?;
-        }
-        if !verifies_first {
-            source.replace_damaged_contents(offer.contents.clone()).await;
-            // A replacement that has begun must finish before a process opens the entry.
-            for content in offer.contents.iter() {
-                source.acquire_content(content).await?;
+            if content.is_lazy_tree() && !is_urgent {
+                let match_age =
+                    Duration::from_nanos(read_wall_time().0.saturating_sub(match_created_at.0));
+                let leader = Peer::new(source.source.clone());
+                complete_tree(host, content, match_age, Some(leader), check_space).await?;
             }
         }
         anyhow::Ok(())
@@ -136,13 +139,8 @@ pub(crate) async fn fetch_content(
     source: &HostIdentity,
     content: ContentReference,
 ) -> anyhow::Result<()> {
-    let source = ContentSource {
-        host: host.clone(),
-        source: source.clone(),
-        priority: Priority::Seeding,
-        stalled_source: None,
-    };
-    source.verify_contents(Arc::new(vec![content.clone()]), MAX_VERIFICATION_AGE).await?;
+    let source = ContentSource::new(host, source.clone(), Priority::Seeding);
+    source.preload_contents(Arc::new(vec![content.clone()])).await?;
     source.acquire_content(&content).await
 }
 
@@ -153,22 +151,13 @@ pub(super) async fn send_content(
     content: &ContentReference,
 ) -> anyhow::Result<()> {
     let (cache, hash) = (host.content_cache.clone(), content.hash);
-    let file = Arc::new(match cache.find_open_content(&hash) {
-        Some(file) => file,
-        None => {
-            run_file_operation(FILE_TIMEOUT, move |progress| {
-                cache.open_verified_content(&hash, progress)
-            })
-            .await?
-        }
-    });
+    let reader = run_file_operation(FILE_TIMEOUT, move |_| ContentReader::open_entry(cache, &hash));
+    let mut reader = reader.await?;
     for offset in (0..content.size).step_by(FRAME_BYTES) {
-        let (file, length) = (file.clone(), (content.size - offset).min(FRAME_BYTES as u64));
-        let frame = run_file_operation(FILE_TIMEOUT, move |_| {
-            let mut frame = vec![0; length as usize];
-            file.read_exact_at(&mut frame, offset).map(|()| frame)
-        });
-        link.send_frame(&frame.await?).await?;
+        let mut frame = vec![0; (content.size - offset).min(FRAME_BYTES as u64) as usize];
+        let read_frame = move |_: &_| reader.read_exact(&mut frame).map(|()| (reader, frame));
+        (reader, frame) = run_file_operation(FILE_TIMEOUT, read_frame).await?;
+        link.send_frame(&frame).await?;
     }
     Ok(())
 }
@@ -184,22 +173,17 @@ struct ContentSource {
 }
 
 impl ContentSource {
-    async fn acquire_content(&self, content: &ContentReference) -> anyhow::Result<()> {
-        let result = self.import_or_download(content).await;
-        // Equal system files give an equal index, but a scan takes longer than a download.
-        if result.is_err()
-            && self.priority == Priority::Staging
-            && let Some(trees) = content.list_indexed_trees()
-        {
-            let host = self.host.clone();
-            let index = run_file_operation(FILE_TIMEOUT, move |progress| {
-                host.system_scanner.capture_index(&trees, &host.content_cache, progress)
-            });
-            if index.await.is_ok_and(|index| index == *content) {
-                return Ok(());
-            }
-        }
-        result
+    fn new(host: &Arc<Host>, source: HostIdentity, priority: Priority) -> Self {
+        Self { host: host.clone(), source, priority, stalled_source: None }
+    }
+
+    /// Loads the cached entries of `contents` into memory, so that a damaged one counts as absent.
+    async fn preload_contents(&self, contents: Arc<Vec<ContentReference>>) -> anyhow::Result<()> {
+        let cache = self.host.content_cache.clone();
+        run_file_operation(self.get_progress_timeout(), move |progress| {
+            contents.iter().try_for_each(|it| cache.preload_content(it, progress).map(drop))
+        })
+        .await
     }
 
     /// Returns the disk space that the absent `content` needs. For a tree it first gets the index.
@@ -226,7 +210,7 @@ impl ContentSource {
         }
     }
 
-    async fn import_or_download(&self, content: &ContentReference) -> anyhow::Result<()> {
+    async fn acquire_content(&self, content: &ContentReference) -> anyhow::Result<()> {
         let timeout = self.get_progress_timeout();
         let mut requester = self.clone();
         while !self.host.content_cache.contains_content(content) {
@@ -365,8 +349,12 @@ impl ContentSource {
     /// Returns whether the files of this host have supplied `part`.
     async fn import_part(&self, part: TreePart, progress: &Arc<Progress>) -> bool {
         let cache = self.host.content_cache.clone();
+        let own_tree = self.host.system_files.find_latest_tree();
         let import = start_file_operation(progress.clone(), move |progress| {
-            anyhow::Ok(cache.import_part(&part, progress))
+            match own_tree.filter(|it| *it.get_tree().get_reference() == part.content) {
+                Some(own_tree) => own_tree.get_tree().store_index(&cache, progress).map(|()| true),
+                None => Ok(cache.import_part(&part, progress)),
+            }
         });
         matches!(wait_with_progress(import, progress, LOCAL_IMPORT_TIMEOUT).await, Ok(Ok(true)))
     }

@@ -51,6 +51,8 @@ pub(super) enum Request {
     FetchRuntime(ContentHash),
     /// Frees the pages of a match. It has no reply.
     DropPages { match_id: MatchId, epoch: Epoch },
+    /// Asks the host to put these files in its cache if it has them. The reply has a flag for each.
+    FindContents(Vec<ContentReference>),
 }
 
 /// One part of a transfer.

@@ -15,7 +15,9 @@ mod sender;
 mod source;
 
 pub(crate) use self::acquisitions::ContentAcquisitions;
-pub(crate) use self::content::fetch_content;
+pub(crate) use self::content::{
+    TreeCopies, fetch_content, fetch_from_any_host, run_tree_completion,
+};
 pub(crate) use self::receiver::accept_links;
 pub(crate) use self::scheduler::TransferScheduler;
 pub(crate) use self::sender::{SnapshotOrder, drop_pages, send_transfer};

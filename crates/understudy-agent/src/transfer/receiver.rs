@@ -13,7 +13,7 @@ use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::artifacts::{DISK_TIMEOUT, MAX_URGENT_BYTES, read_artifact_lengths};
-use super::content::{accept_contents, send_content};
+use super::content::{accept_contents, answer_query, send_content};
 use super::idle_threads::run_at_idle_priority;
 use super::messages::{
     FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource, get_traffic_class,
@@ -69,13 +69,18 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
                     return tracing::warn!(hash = %content.hash, "cannot send content: {error:#}");
                 }
             }
+            Request::FindContents(contents) => {
+                if let Err(error) = answer_query(&host, &mut link, contents).await {
+                    return tracing::debug!("cannot answer a query for content: {error:#}");
+                }
+            }
             Request::DropPages { match_id, epoch } => host.spares.drop_pages(match_id, epoch),
         }
     }
 }
 
 /// Runs `operation`, and sends empty frames meanwhile, so that the sender sees no stall.
-async fn run_with_keepalives<T>(
+pub(super) async fn run_with_keepalives<T>(
     link: &mut Link,
     operation: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
@@ -223,9 +228,14 @@ impl Receiver {
             match self.link.receive_message().await? {
                 Item::QueryInventory(offer) => {
                     spare.retain_contents(offer.contents.clone());
-                    let result = accept_contents(host, &mut self.link, offer, kind, || {
-                        spare.record_progress()
-                    })
+                    let result = accept_contents(
+                        host,
+                        &mut self.link,
+                        offer,
+                        kind,
+                        self.descriptor.created_at,
+                        || spare.record_progress(),
+                    )
                     .await;
                     if result.as_ref().is_err_and(|error| error.is::<Refusal>()) {
                         drop(spare.take_process());

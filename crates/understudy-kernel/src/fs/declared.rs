@@ -85,7 +85,7 @@ impl DeclaredPaths {
             (_, FileRequest::Metadata(_)) if relative_path.is_empty() => {
                 FileResult::Metadata(metadata.clone())
             }
-            (PathSource::Host, _) => return None,
+            (PathSource::Host | PathSource::LazyTree(_), _) => return None,
             (PathSource::File(content), FileRequest::Content(_)) => {
                 FileResult::Content(content.clone())
             }

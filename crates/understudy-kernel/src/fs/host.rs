@@ -55,7 +55,7 @@ fn get_file_name(path: &[u8]) -> &[u8] {
     path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
-/// The requests that have given `ESTALE`. Another primary may have the right version, so they are
+/// The requests that have given `ESTALE`. A host with the content may return, so they are
 /// remembered only until a step ends without a request.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct StaleAnswers {

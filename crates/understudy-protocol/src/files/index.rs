@@ -1,4 +1,4 @@
-//! The index of a declared tree: the names, metadata and content hashes of all its entries.
+//! The index of a tree: the names, metadata and content hashes of all its entries.
 //!
 //! It is searched in place, so that all matches of a host share one copy. Its parts are the number of
 //! entries, the offset of each entry and of the pack list, the encoded entries and the encoded pack
@@ -28,6 +28,16 @@ pub struct IndexEntry<'a> {
     pub body: EntryBody,
 }
 
+impl IndexEntry<'_> {
+    /// Returns the indices of the entries of this directory.
+    pub fn get_child_range(&self) -> Range<u32> {
+        match &self.body {
+            EntryBody::Children(range) => range.clone(),
+            _ => 0..0,
+        }
+    }
+}
+
 /// What an [`IndexEntry`] holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryBody {
@@ -40,7 +50,7 @@ pub enum EntryBody {
         /// The index in the pack list, unless the file is cached by itself.
         pack_index: Option<u32>,
     },
-    /// Opening the regular file failed with this errno.
+    /// Reading the regular file, or the directory of a lazy tree, failed with this errno.
     Unreadable(i32),
 }
 
@@ -75,8 +85,13 @@ pub struct TreeIndex<'a>(pub &'a [u8]);
 impl<'a> TreeIndex<'a> {
     /// Returns the entry at `relative_path`, which is empty for the root.
     pub fn find_entry(self, relative_path: &[u8]) -> Option<IndexEntry<'a>> {
+        self.get_entry(self.find_entry_index(relative_path)?)
+    }
+
+    /// Returns the index of the entry at `relative_path`.
+    pub fn find_entry_index(self, relative_path: &[u8]) -> Option<u32> {
         let mut names = relative_path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
-        names.try_fold(self.get_entry(0)?, |parent, name| self.find_child(&parent, name))
+        names.try_fold(0, |parent, name| self.find_child_index(&self.get_entry(parent)?, name))
     }
 
     /// Returns the entries of the directory `parent`.
@@ -84,7 +99,7 @@ impl<'a> TreeIndex<'a> {
         self,
         parent: &IndexEntry<'_>,
     ) -> impl Iterator<Item = IndexEntry<'a>> + use<'a> {
-        get_child_range(parent).map_while(move |index| self.get_entry(index))
+        parent.get_child_range().map_while(move |index| self.get_entry(index))
     }
 
     /// Returns the packs, or `None` if the index is malformed.
@@ -96,7 +111,7 @@ impl<'a> TreeIndex<'a> {
     pub fn list_files(self, root_path: &[u8]) -> Option<Vec<IndexedFile>> {
         let mut files = Vec::new();
         // The range of the children of each directory, with its path.
-        let mut directories = vec![(get_child_range(&self.get_entry(0)?), root_path.to_vec())];
+        let mut directories = vec![(self.get_entry(0)?.get_child_range(), root_path.to_vec())];
         let mut unvisited_count = self.0.len().min(self.read_integer(0)? as usize);
         while let Some((children, directory_path)) = directories.pop() {
             for index in children {
@@ -118,22 +133,29 @@ impl<'a> TreeIndex<'a> {
         Some(files)
     }
 
-    fn find_child(self, parent: &IndexEntry<'_>, name: &[u8]) -> Option<IndexEntry<'a>> {
-        let mut range = get_child_range(parent);
+    /// Returns the entry `name` of the directory `parent`.
+    pub fn find_child(self, parent: &IndexEntry<'_>, name: &[u8]) -> Option<IndexEntry<'a>> {
+        self.get_entry(self.find_child_index(parent, name)?)
+    }
+
+    /// Returns the index of the entry `name` of the directory `parent`.
+    pub fn find_child_index(self, parent: &IndexEntry<'_>, name: &[u8]) -> Option<u32> {
+        let mut range = parent.get_child_range();
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
             let (middle_name, _): (&[u8], _) = decode_prefix(self.get_encoding(middle)?).ok()?;
             // Most names differ within a few bytes, for which a call of `memcmp` costs more than the loop.
             match middle_name.iter().cmp(name) {
                 Ordering::Less => range.start = middle + 1,
-                Ordering::Equal => return self.get_entry(middle),
+                Ordering::Equal => return Some(middle),
                 Ordering::Greater => range.end = middle,
             }
         }
         None
     }
 
-    fn get_entry(self, index: u32) -> Option<IndexEntry<'a>> {
+    /// Returns the entry with `index`.
+    pub fn get_entry(self, index: u32) -> Option<IndexEntry<'a>> {
         Some(decode_prefix(self.get_encoding(index)?).ok()?.0)
     }
 
@@ -154,13 +176,6 @@ pub struct IndexedFile {
     pub content: ContentReference,
     /// The index in the pack list, unless the file is cached by itself.
     pub pack_index: Option<u32>,
-}
-
-fn get_child_range(entry: &IndexEntry<'_>) -> Range<u32> {
-    match &entry.body {
-        EntryBody::Children(range) => range.clone(),
-        _ => 0..0,
-    }
 }
 
 #[cfg(test)]

@@ -6,8 +6,6 @@
 pub mod index;
 pub mod pack;
 
-use std::path::PathBuf;
-
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -59,26 +57,26 @@ pub enum FileResult {
     ResolvedPaths(Box<ResolvedPaths>),
     /// The first entries of a listing that exceeds one record. The process asks for the others.
     ListingPart(Vec<DirectoryEntry>),
-    /// The content of the regular file, with the metadata of that version. An earlier result may describe
-    /// another version, from another time.
+    /// The content of the regular file, with its metadata. In recordings of machine version 3, an earlier
+    /// result may describe another version.
     OpenedFile(Box<(ContentReference, FileMetadata)>),
-    /// The fingerprints of the system files of the first primary, for later primaries. It precedes the
-    /// declarations. The process ignores it, and repeats its request.
+    /// Only in recordings of machine version 3. The process ignores it, and repeats its request.
     SystemIndex(ContentReference),
 }
 
-/// The start of the path in the reference of [`FileResult::SystemIndex`]. Each read path that the index
-/// covers follows it after a NUL. The path of all other content is absolute or empty.
-pub const SYSTEM_INDEX_PATH: &[u8] = b"system index";
+/// The path in the reference of a [`PathSource::LazyTree`]. The path of all other content is absolute or empty.
+pub const LAZY_TREE_PATH: &[u8] = b"lazy tree";
 
 impl FileResult {
     /// Returns the content that a host must hold before it runs a record with this result.
     pub fn get_content(&self) -> Option<&ContentReference> {
         match self {
-            Self::Content(content) | Self::SystemIndex(content) => Some(content),
+            Self::Content(content) => Some(content),
             Self::OpenedFile(file) => Some(&file.0),
             Self::Declaration(declaration) => match &declaration.source {
-                PathSource::File(content) | PathSource::Tree(content) => Some(content),
+                PathSource::File(content)
+                | PathSource::Tree(content)
+                | PathSource::LazyTree(content) => Some(content),
                 _ => None,
             },
             _ => None,
@@ -116,7 +114,8 @@ pub struct Declaration {
 pub enum PathSource {
     /// A symbolic link, or a directory whose only entries are other declarations.
     Declarations,
-    /// A directory with further entries, which the host of the primary supplies on request.
+    /// Only in recordings of machine versions up to 3: a directory whose further entries came from the
+    /// file system of each primary.
     Host,
     /// A regular file with this content.
     File(ContentReference),
@@ -124,6 +123,9 @@ pub enum PathSource {
     Unreadable(i32),
     /// A directory with this [`index`].
     Tree(ContentReference),
+    /// A directory whose further entries are those at its path in this [`index`], whose root is `/`. The
+    /// process requests them, so that the log holds only what the program uses and a host loads only that.
+    LazyTree(ContentReference),
 }
 
 /// The type of a host file. Devices, sockets and FIFOs of the host are invisible.
@@ -162,7 +164,7 @@ pub struct InodeMetadata {
     pub change_delay_nanoseconds: i64,
     /// Present for a regular file with more than one name.
     pub hard_links: Option<HardLinks>,
-    /// Whether the first primary had another version of this system file. Looking it up gives `ESTALE`.
+    /// Whether the metadata is unknown. Looking the file up gives `ESTALE`.
     pub is_stale: bool,
 }
 
@@ -250,16 +252,9 @@ pub struct ContentReference {
 }
 
 impl ContentReference {
-    /// Returns the path in the reference of a system index that also covers `trees`.
-    pub fn encode_system_index_path(trees: &[PathBuf]) -> Vec<u8> {
-        let trees = trees.iter().map(|tree| tree.as_os_str().as_encoded_bytes());
-        [SYSTEM_INDEX_PATH].into_iter().chain(trees).collect::<Vec<_>>().join(&0)
-    }
-
-    /// Returns the read paths that this covers, if it is a system index.
-    pub fn list_indexed_trees(&self) -> Option<Vec<PathBuf>> {
-        let trees = self.path.strip_prefix(SYSTEM_INDEX_PATH)?.split(|&byte| byte == 0).skip(1);
-        Some(trees.map(|tree| String::from_utf8_lossy(tree).into_owned().into()).collect())
+    /// Returns whether this is the [`index`] of a [`PathSource::LazyTree`].
+    pub fn is_lazy_tree(&self) -> bool {
+        self.path == LAZY_TREE_PATH
     }
 
     /// Returns whether this is the [`index`] of the directory at `path`, which then ends with a slash.

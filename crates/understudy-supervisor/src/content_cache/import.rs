@@ -1,4 +1,4 @@
-//! Copying host files into the cache. Each version of a file is copied once, and each reuse verifies the copy.
+//! Copying host files into the cache. Each version of a file is copied once.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
@@ -12,10 +12,10 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::files::pack::encode_pack;
+use understudy_protocol::files::pack::{MEMBER_ALIGNMENT_BYTES, encode_pack};
 use understudy_protocol::ids::ContentHash;
 
-use super::{ContentCache, MAX_VERIFICATION_AGE, PartialEntry, TreePart};
+use super::{ContentCache, PartialEntry, TreePart};
 use crate::Progress;
 use crate::host_files::{convert_path, get_path_errno};
 
@@ -27,7 +27,7 @@ const WRITE_BACK_BYTES: usize = 4 << 20;
 
 /// A file that changed more recently than this can change again without a new timestamp, so its
 /// hash is not remembered.
-pub(super) const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
+const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
 
 /// The hash and length of some content.
 pub(crate) type Identity = (ContentHash, u64);
@@ -48,13 +48,10 @@ impl FileVersion {
         Self { device: metadata.dev(), inode: metadata.ino(), size: metadata.size(), changed_at }
     }
 
-    pub fn encode_bytes(&self) -> [[u8; 8]; 4] {
-        [self.device, self.inode, self.size, self.changed_at.as_nanos() as u64]
-            .map(u64::to_le_bytes)
-    }
-
+    /// Returns whether a change of the file would now give it another version.
     pub fn is_settled(&self) -> bool {
-        SystemTime::UNIX_EPOCH + self.changed_at + TIMESTAMP_GRANULARITY < SystemTime::now()
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        now.abs_diff(self.changed_at) > TIMESTAMP_GRANULARITY
     }
 }
 
@@ -66,6 +63,11 @@ pub(crate) struct SourceFile {
 }
 
 impl SourceFile {
+    /// Returns the bytes that the file takes in a pack.
+    pub fn get_padded_size(&self) -> u64 {
+        self.version.size.max(1).next_multiple_of(MEMBER_ALIGNMENT_BYTES as u64)
+    }
+
     /// Opens the file, which may have been replaced since `version` was read.
     pub fn open_file(&self) -> io::Result<File> {
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
@@ -152,21 +154,33 @@ pub(super) fn copy_bytes(
 impl ContentCache {
     /// Returns whether the cache holds `reference`, after importing it from its path if this host
     /// has the same content there. Other content is not imported: the path may name a hidden file.
-    pub fn import_from_path(&self, reference: &ContentReference) -> bool {
-        let part = TreePart { content: reference.clone(), members: Vec::new() };
-        self.import_part(&part, &Progress::default())
+    /// An error is a fault of this host, such as a full disk.
+    pub fn import_original(
+        &self,
+        reference: &ContentReference,
+        progress: &Progress,
+    ) -> io::Result<bool> {
+        if self.preload_entry(&reference.hash, progress)? {
+            return Ok(true);
+        }
+        if find_version(reference).is_none() {
+            return Ok(false);
+        }
+        let mut options = File::options();
+        options.read(true).custom_flags(libc::O_NONBLOCK);
+        match options.open(convert_path(&reference.path)) {
+            Ok(file) => {
+                Ok(self.import_file(&file, Some(reference.hash), progress)?.0 == reference.hash)
+            }
+            Err(error) => get_path_errno(error).map(|_| false),
+        }
     }
 
-    /// Like [`Self::import_from_path`]. A pack is built from the paths of its members.
+    /// Like [`Self::import_original`], with `false` for an error. A pack is built from the paths of its members.
     pub fn import_part(&self, part: &TreePart, progress: &Progress) -> bool {
-        let expected_hash = Some(part.content.hash);
-        let import_file = || {
-            find_version(&part.content)?;
-            let mut options = File::options();
-            options.read(true).custom_flags(libc::O_NONBLOCK);
-            let file = options.open(convert_path(&part.content.path)).ok()?;
-            self.import_file(&file, expected_hash, progress).ok()
-        };
+        if part.members.is_empty() {
+            return self.import_original(&part.content, progress).unwrap_or(false);
+        }
         let import_pack = || {
             let find_source = |member: &ContentReference| {
                 progress.record_advance();
@@ -176,11 +190,9 @@ impl ContentCache {
                 })
             };
             let sources: Vec<_> = part.members.iter().map(find_source).collect::<Option<_>>()?;
-            Some(self.import_pack(&sources, expected_hash, progress).ok()?.identity)
+            Some(self.import_pack(&sources, Some(part.content.hash), progress).ok()?.identity.0)
         };
-        self.contains_hash(&part.content.hash)
-            || if part.members.is_empty() { import_file() } else { import_pack() }
-                .is_some_and(|(hash, _)| hash == part.content.hash)
+        self.contains_hash(&part.content.hash) || import_pack() == Some(part.content.hash)
     }
 
     /// Copies a regular file into the cache, unless this version is there already or lacks the
@@ -194,6 +206,7 @@ impl ContentCache {
         let version = FileVersion::new(&file.metadata()?);
         let import = self.import_once(
             ImportKey::File(version),
+            version.size,
             expected_hash,
             progress,
             |entry, progress| {
@@ -216,6 +229,7 @@ impl ContentCache {
     ) -> io::Result<Arc<Import>> {
         self.import_once(
             ImportKey::from_sources(sources),
+            sources.iter().map(SourceFile::get_padded_size).sum(),
             expected_hash,
             progress,
             |entry, progress| {
@@ -269,6 +283,7 @@ impl ContentCache {
     fn import_once(
         &self,
         key: ImportKey,
+        expected_bytes: u64,
         expected_hash: Option<ContentHash>,
         progress: &Progress,
         write_entry: impl FnOnce(
@@ -282,16 +297,16 @@ impl ContentCache {
         let mut result = slot.result.lock().expect("lock is not poisoned");
         if let Some(import) = &*result
             && (!is_expected(import.identity.0)
-                || self.verify_entry(&import.identity.0, MAX_VERIFICATION_AGE, &slot.progress)?)
+                || self.preload_entry(&import.identity.0, &slot.progress)?)
         {
             return Ok(import.clone());
         }
-        let mut entry = PartialEntry::create_file(&self.directory)?;
+        let mut entry = self.create_partial_entry(expected_bytes)?;
         slot.progress.record_advance();
         let (members, is_repeatable) = write_entry(&mut entry, &slot.progress)?;
         let import = Arc::new(Import { identity: entry.get_identity(), members });
         if is_expected(import.identity.0)
-            && !self.verify_entry(&import.identity.0, MAX_VERIFICATION_AGE, &slot.progress)?
+            && !self.preload_entry(&import.identity.0, &slot.progress)?
         {
             self.commit_entry(entry)?;
         }

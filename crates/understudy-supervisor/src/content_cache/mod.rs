@@ -1,8 +1,8 @@
 //! The content-addressed cache of the files that matches read.
 
 mod import;
+mod memory;
 mod tree;
-mod verification;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -11,56 +11,77 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, getrlimit};
 use tempfile::NamedTempFile;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
 pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
-use self::import::{ImportKey, ImportSlot, TIMESTAMP_GRANULARITY};
+use self::import::{ImportKey, ImportSlot};
+pub use self::memory::ContentReader;
+pub(crate) use self::memory::{LoadedContent, SealedContent};
+use self::memory::{Loader, MemoryBudget, UnsealedContent};
 pub use self::tree::TreePart;
-pub use self::verification::MAX_VERIFICATION_AGE;
-use self::verification::{Verification, create_damage_error};
 use crate::Progress;
 
 const TEMPORARY_PREFIX: &str = "partial-";
 
-/// The bound on entries that are kept open. They also take at most a quarter of the descriptor limit.
-/// Further entries are opened on each request.
-const MAX_OPEN_ENTRY_COUNT: u64 = 4096;
+/// The entries in memory take at most this fraction of the memory of the host.
+const MEMORY_DIVISOR: u64 = 8;
+
+/// The time for which an entry that no match uses stays in memory.
+const MAX_IDLE_MEMORY_TIME: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct Entry {
+    size: u64,
+    last_used: Instant,
+    /// Whether the file has failed a verification. The entry then counts as absent until it is replaced.
+    is_damaged: bool,
+    sealed: Option<Arc<SealedContent>>,
+    loader: Arc<Loader>,
+}
 
 #[derive(Debug, Default)]
 struct Entries {
-    last_used: HashMap<ContentHash, Instant>,
-    /// Read-only descriptors, so that a process gets its content without a wait for the disk.
-    open_files: HashMap<ContentHash, File>,
+    by_hash: HashMap<ContentHash, Entry>,
     /// The parts of each complete tree, by the hash of its index.
     tree_parts: HashMap<ContentHash, HashSet<ContentHash>>,
     /// The sorted hashes of the files in each pack. All versions of a tree share them.
     pack_members: HashMap<ContentHash, Vec<ContentHash>>,
-    verifications: HashMap<ContentHash, Arc<Verification>>,
-    /// The entries that have failed a verification, until they are replaced or expire.
-    damaged_hashes: HashSet<ContentHash>,
 }
 
 impl Entries {
-    /// Removes and returns an entry that `is_unused` and is no part of a tree.
+    fn is_intact(&self, hash: &ContentHash) -> bool {
+        self.by_hash.get(hash).is_some_and(|entry| !entry.is_damaged)
+    }
+
+    /// Removes and returns an entry that was last used `age` ago, and is neither `in_use` nor a part of a tree.
     fn take_unused(
         &mut self,
-        is_unused: impl Fn(&ContentHash, Instant) -> bool,
-    ) -> Option<ContentHash> {
-        let is_removable = |hash: &ContentHash, last_used: &mut Instant| {
-            is_unused(hash, *last_used)
+        in_use: &HashSet<ContentHash>,
+        age: Duration,
+    ) -> Option<(ContentHash, Entry)> {
+        let is_removable = |hash: &ContentHash, entry: &mut Entry| {
+            entry.last_used.elapsed() >= age
+                && !in_use.contains(hash)
                 && !self.tree_parts.values().any(|parts| parts.contains(hash))
         };
-        let (hash, _) = self.last_used.extract_if(is_removable).next()?;
+        let (hash, entry) = self.by_hash.extract_if(is_removable).next()?;
         self.tree_parts.remove(&hash);
         self.pack_members.remove(&hash);
-        self.verifications.remove(&hash);
-        self.damaged_hashes.remove(&hash);
-        Some(hash)
+        Some((hash, entry))
+    }
+
+    /// Removes and returns the memory of the idle entries that are not `in_use`, alone or in a tree.
+    fn take_idle_memory(&mut self, in_use: &HashSet<ContentHash>) -> Vec<Arc<SealedContent>> {
+        let trees: Vec<_> = in_use.iter().filter_map(|hash| self.tree_parts.get(hash)).collect();
+        let idle_entries = self.by_hash.iter_mut().filter(|(hash, entry)| {
+            entry.last_used.elapsed() >= MAX_IDLE_MEMORY_TIME
+                && !trees.iter().any(|parts| parts.contains(hash))
+        });
+        idle_entries.filter_map(|(_, entry)| entry.take_unshared_memory()).collect()
     }
 }
 
@@ -68,8 +89,7 @@ impl Entries {
 #[derive(Debug)]
 pub struct ContentCache {
     directory: PathBuf,
-    /// The mount table from before the first import.
-    pub(crate) initial_mount_table: Vec<u8>,
+    budget: Arc<MemoryBudget>,
     /// Never held during I/O, so that a hung disk blocks no lookup.
     entries: Mutex<Entries>,
     /// Held while a name in the directory and its item in `entries` change.
@@ -78,9 +98,9 @@ pub struct ContentCache {
 }
 
 impl ContentCache {
-    /// Creates an empty cache in `directory`. Entries are never synced to disk, so those of an
-    /// earlier run are removed.
-    pub fn open_directory(directory: impl AsRef<Path>) -> io::Result<Self> {
+    /// Creates an empty cache in `directory` for a host with `host_memory_bytes`. Entries are never
+    /// synced to disk, so those of an earlier run are removed.
+    pub fn open_directory(directory: impl AsRef<Path>, host_memory_bytes: u64) -> io::Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
         let directory = fs::canonicalize(directory)?;
         for entry in fs::read_dir(&directory)? {
@@ -93,7 +113,7 @@ impl ContentCache {
         }
         Ok(Self {
             directory,
-            initial_mount_table: read_mount_table(),
+            budget: Arc::new(MemoryBudget::new(host_memory_bytes / MEMORY_DIVISOR)),
             entries: Mutex::default(),
             directory_lock: Mutex::default(),
             imports: Mutex::default(),
@@ -108,34 +128,10 @@ impl ContentCache {
     /// Returns whether the cache holds `hash`, and counts that as a use. It does no I/O, and
     /// returns false for an entry that has failed a verification.
     pub fn contains_hash(&self, hash: &ContentHash) -> bool {
-        let mut entries = self.lock_entries();
-        entries.last_used.get_mut(hash).map(|last_used| *last_used = Instant::now()).is_some()
-            && !entries.damaged_hashes.contains(hash)
-    }
-
-    /// Opens the content with `hash` for reading, unless it has failed a verification.
-    pub fn open_content(&self, hash: &ContentHash) -> io::Result<File> {
-        if self.lock_entries().damaged_hashes.contains(hash) {
-            return Err(create_damage_error(hash));
-        }
-        File::open(self.get_entry_path(hash))
-    }
-
-    /// Returns the content with `hash` if it is kept open, and unchanged since its verification. It does no
-    /// I/O. The file offset is shared, so the caller reads at explicit offsets.
-    pub fn find_open_content(&self, hash: &ContentHash) -> Option<File> {
-        let (verification, file) = self.find_verification(hash)?;
-        file.filter(|file| verification.covers_file(file, Duration::MAX))
-    }
-
-    /// Like [`Self::find_open_content`], but it hashes a changed entry, and opens one that is not kept open.
-    pub fn open_verified_content(
-        &self,
-        hash: &ContentHash,
-        progress: &Progress,
-    ) -> io::Result<File> {
-        self.verify_entry(hash, Duration::MAX, progress)?;
-        self.find_open_content(hash).map_or_else(|| self.open_content(hash), Ok)
+        self.lock_entries().by_hash.get_mut(hash).is_some_and(|entry| {
+            entry.last_used = Instant::now();
+            !entry.is_damaged
+        })
     }
 
     /// Fails unless the disk has room for `required_bytes`, so that a copy does not fill it in vain.
@@ -156,28 +152,41 @@ impl ContentCache {
         self: &Arc<Self>,
         reference: &ContentReference,
     ) -> io::Result<ContentWriter> {
-        let partial = PartialEntry::create_file(&self.directory)?;
+        let partial = self.create_partial_entry(reference.size)?;
         Ok(ContentWriter { cache: self.clone(), partial, expected: reference.clone() })
+    }
+
+    /// Inserts `bytes`, which are the content of `reference`, unless the cache holds them.
+    pub fn insert_bytes(
+        self: &Arc<Self>,
+        reference: &ContentReference,
+        bytes: &[u8],
+        progress: &Progress,
+    ) -> io::Result<()> {
+        if self.preload_entry(&reference.hash, progress)? {
+            return Ok(());
+        }
+        let mut writer = self.begin_insert(reference)?;
+        import::copy_bytes(bytes, &mut writer, progress)?;
+        writer.finish_insert()
     }
 
     /// Removes the entries that were last used more than `age` ago, unless they are in `in_use` or are
     /// parts of a tree that stays. The call counts as a use of `in_use`.
     pub fn remove_unused(&self, in_use: &HashSet<ContentHash>, age: Duration) -> io::Result<()> {
         in_use.iter().for_each(|hash| _ = self.contains_hash(hash));
-        let is_unused = |hash: &ContentHash, last_used: Instant| {
-            !in_use.contains(hash) && last_used.elapsed() >= age
-        };
-        // An open descriptor defers the slow release of the blocks until the lock is released.
+        let idle_memory = self.lock_entries().take_idle_memory(in_use);
+        drop(idle_memory);
         loop {
             let directory_guard = self.lock_directory();
-            let Some(hash) = self.lock_entries().take_unused(is_unused) else { break };
-            let file = self.lock_entries().open_files.remove(&hash);
-            let _file = file.or_else(|| self.open_content(&hash).ok());
+            let Some((hash, _entry)) = self.lock_entries().take_unused(in_use, age) else { break };
+            // An open descriptor defers the slow release of the blocks until the lock is released.
+            let _file = File::open(self.get_entry_path(&hash));
             let result = fs::remove_file(self.get_entry_path(&hash));
             drop(directory_guard);
             result?;
         }
-        let cached: HashSet<ContentHash> = self.lock_entries().last_used.keys().copied().collect();
+        let cached: HashSet<ContentHash> = self.lock_entries().by_hash.keys().copied().collect();
         self.lock_imports().retain(|_, slot| {
             slot.result.try_lock().map_or(true, |result| {
                 result.as_ref().is_some_and(|import| cached.contains(&import.identity.0))
@@ -186,29 +195,25 @@ impl ContentCache {
         Ok(())
     }
 
+    /// Starts an entry of about `expected_bytes`.
+    fn create_partial_entry(&self, expected_bytes: u64) -> io::Result<PartialEntry> {
+        Ok(PartialEntry {
+            file: NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.directory)?,
+            memory: self.budget.allocate_memory(expected_bytes)?,
+            hasher: blake3::Hasher::new(),
+        })
+    }
+
     fn commit_entry(&self, partial: PartialEntry) -> io::Result<()> {
-        let (hash, _) = partial.get_identity();
+        let (hash, size) = partial.get_identity();
+        let sealed = partial.memory.map(UnsealedContent::seal_content).transpose()?;
         let _guard = self.lock_directory();
-        // An undamaged entry stays, so that all processes share its page cache.
+        // An undamaged entry stays, so that all processes share its memory.
         if !self.contains_hash(&hash) {
-            let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-            let open_count = self.lock_entries().open_files.len() as u64;
-            let has_room = open_count < MAX_OPEN_ENTRY_COUNT.min(descriptor_limit / 4);
-            // A later write then changes the time, however coarse it is.
-            partial.file.as_file().set_modified(SystemTime::now() - 2 * TIMESTAMP_GRANULARITY)?;
-            let file = File::open(partial.file.path())?;
-            let is_damaged = self.lock_entries().damaged_hashes.contains(&hash);
-            if is_damaged && let Err(error) = self.start_overwrite(&hash, &file) {
-                tracing::debug!(%hash, %error, "cannot open a damaged entry of the content cache");
-            }
             partial.file.persist(self.get_entry_path(&hash))?;
-            let verification = Arc::new(Verification::new(&file)?);
-            let _unlinked_file = self.lock_entries().open_files.remove(&hash);
-            let mut entries = self.lock_entries();
-            entries.last_used.insert(hash, Instant::now());
-            entries.verifications.insert(hash, verification);
-            entries.damaged_hashes.remove(&hash);
-            entries.open_files.extend(has_room.then_some((hash, file)));
+            let (last_used, loader) = (Instant::now(), Arc::default());
+            let entry = Entry { size, last_used, is_damaged: false, sealed, loader };
+            self.lock_entries().by_hash.insert(hash, entry);
         }
         Ok(())
     }
@@ -230,24 +235,15 @@ impl ContentCache {
     }
 }
 
-/// Returns the `mountinfo` of this thread, or nothing if it cannot be read.
-pub(crate) fn read_mount_table() -> Vec<u8> {
-    fs::read("/proc/thread-self/mountinfo").unwrap_or_default()
-}
-
-/// A temporary file and the hash of what was written to it.
+/// A temporary file, its copy in memory if the budget allows one, and the hash of what was written to them.
 #[derive(Debug)]
 struct PartialEntry {
     file: NamedTempFile,
+    memory: Option<UnsealedContent>,
     hasher: blake3::Hasher,
 }
 
 impl PartialEntry {
-    fn create_file(directory: &Path) -> io::Result<Self> {
-        let file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, directory)?;
-        Ok(Self { file, hasher: blake3::Hasher::new() })
-    }
-
     fn get_identity(&self) -> Identity {
         (ContentHash(self.hasher.finalize().into()), self.hasher.count())
     }
@@ -256,6 +252,9 @@ impl PartialEntry {
 impl Write for PartialEntry {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let byte_count = self.file.write(bytes)?;
+        if let Some(memory) = &mut self.memory {
+            memory.write_all(&bytes[..byte_count])?;
+        }
         self.hasher.update(&bytes[..byte_count]);
         Ok(byte_count)
     }

@@ -25,7 +25,7 @@ impl ContentCache {
         let has_all_parts = || {
             let entries = self.lock_entries();
             (entries.tree_parts.get(&reference.hash))
-                .is_some_and(|parts| parts.is_disjoint(&entries.damaged_hashes))
+                .is_some_and(|parts| parts.iter().all(|part| entries.is_intact(part)))
         };
         self.contains_hash(&reference.hash) && (!reference.is_tree() || has_all_parts())
     }
@@ -66,7 +66,7 @@ impl ContentCache {
         let pack_members: Vec<_> = packs.map(list_members).collect();
         let parts: HashSet<_> = parts.iter().map(|part| part.content.hash).collect();
         let mut entries = self.lock_entries();
-        let is_absent = |hash: &&ContentHash| !entries.last_used.contains_key(hash);
+        let is_absent = |hash: &&ContentHash| !entries.by_hash.contains_key(hash);
         if let Some(hash) = parts.iter().chain([&tree.hash]).find(is_absent) {
             return Err(io::Error::other(format!("part {hash} of a tree has expired")));
         }

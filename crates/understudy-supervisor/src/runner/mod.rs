@@ -10,7 +10,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
@@ -30,8 +30,8 @@ pub use self::replay::{ReplayError, Replayer};
 pub use self::transcript::{PlayerTranscript, Transcript};
 pub use self::transfer::{stage_pages, transfer_snapshot};
 use crate::{
-    ContentCache, ContentPolicy, HostFiles, Launcher, MatchProcess, ProcessError, Progress,
-    SnapshotError,
+    ContentCache, ContentPolicy, HostFiles, Launcher, LazyFiles, MatchProcess, ProcessError,
+    Progress, SnapshotError, SystemFiles, find_hash_directory,
 };
 
 /// The wall clock at the start of a run in virtual time: 2024-01-01T00:00:00Z.
@@ -76,25 +76,55 @@ pub enum RunnerError {
     },
 }
 
-/// A launcher with a content cache in a temporary directory. Runs that share one hash each file once.
+/// The system files of all local hosts of this process, which sees one version of them.
+static SYSTEM_FILES: LazyLock<Arc<SystemFiles>> =
+    LazyLock::new(|| Arc::new(SystemFiles::new(Vec::new(), find_hash_directory(None).as_deref())));
+
+/// A launcher with a content cache in a temporary directory. Runs that share one copy each file once.
 pub struct LocalHost {
     /// The launcher.
     pub launcher: Launcher,
+    /// The source of the system tree. A run uses its latest version.
+    pub system_files: Arc<SystemFiles>,
     _cache_directory: TempDir,
 }
 
 impl LocalHost {
     /// Creates a host with an empty cache.
     pub fn new() -> io::Result<Arc<Self>> {
-        Self::create_in(&std::env::temp_dir())
+        Self::create_in(&std::env::temp_dir(), SYSTEM_FILES.clone())
     }
 
-    /// Creates a host with an empty cache below `parent_directory`.
-    fn create_in(parent_directory: &Path) -> io::Result<Arc<Self>> {
+    /// Creates a host with `system_files`, and an empty cache below `parent_directory`.
+    pub fn create_in(
+        parent_directory: &Path,
+        system_files: Arc<SystemFiles>,
+    ) -> io::Result<Arc<Self>> {
         let directory = TempDir::with_prefix_in("understudy-content-", parent_directory)?;
-        let cache = Arc::new(ContentCache::open_directory(directory.path())?);
-        let launcher = Launcher::new(cache, ContentPolicy::Shared)?;
-        Ok(Arc::new(Self { launcher, _cache_directory: directory }))
+        let memory = rustix::system::sysinfo();
+        let cache = ContentCache::open_directory(
+            directory.path(),
+            memory.totalram * u64::from(memory.mem_unit),
+        )?;
+        let launcher = Launcher::new(Arc::new(cache), ContentPolicy::Shared)?;
+        Ok(Arc::new(Self { launcher, system_files, _cache_directory: directory }))
+    }
+
+    /// Fixes the files of `program`. Returns the results for its first requests, and the source of the others.
+    fn capture_files(
+        &self,
+        program: &ProgramSpec,
+        captures_declared_paths: bool,
+    ) -> io::Result<(VecDeque<FileResult>, LazyFiles)> {
+        let (progress, cache) = (Progress::default(), self.launcher.get_content_cache().clone());
+        let system = self.system_files.capture_tree(Duration::MAX, &progress, &mut |_| {})?;
+        let host_files = HostFiles::new(program, system.clone(), cache, &progress)?;
+        let mut results = VecDeque::from([host_files.get_resolved_paths()]);
+        if !captures_declared_paths {
+            return Ok((results, host_files.hash_declared_paths()?));
+        }
+        results.extend(host_files.capture_declared_paths(true, &progress)?);
+        Ok((results, LazyFiles::new(system.get_tree().clone())))
     }
 }
 
@@ -117,8 +147,8 @@ pub struct RunnerOptions {
     /// Whether steps take their CPU time, and the clocks of the program advance with its computation, as in
     /// a cluster. Two such runs differ.
     pub measures_computation: bool,
-    /// Whether the declared paths are copied at the start, as in a cluster. Otherwise each file is copied
-    /// when it is first opened, and the log names it.
+    /// Whether the declared paths are copied at the start, as in a cluster. Otherwise they are hashed at
+    /// the start, and each file is copied when it is first opened, and the log names it.
     pub captures_declared_paths: bool,
     /// Moves the match to a fresh process after every step whose number is a multiple of this.
     pub restore_interval: Option<u64>,
@@ -133,7 +163,7 @@ pub struct RunnerOptions {
 pub struct LocalRunner {
     options: RunnerOptions,
     host: Arc<LocalHost>,
-    files: HostFiles,
+    files: LazyFiles,
     /// The answers to the next file requests.
     declarations: VecDeque<FileResult>,
     process: MatchProcess,
@@ -158,10 +188,7 @@ impl LocalRunner {
     /// Starts a match process. The first step loads `program`.
     pub fn new(program: ProgramSpec, options: RunnerOptions) -> Result<Self, RunnerError> {
         let host = options.host.clone().map_or_else(LocalHost::new, Ok)?;
-        let files = HostFiles::new(&program, host.launcher.get_content_cache().clone(), &[]);
-        let declarations = (options.captures_declared_paths)
-            .then(|| files.capture_declared_paths(true, &Progress::default()))
-            .transpose()
+        let (declarations, files) = (host.capture_files(&program, options.captures_declared_paths))
             .map_err(RunnerError::HostFile)?;
         let wall_time = if options.uses_real_time {
             WallTime::from(SystemTime::now())
@@ -169,10 +196,7 @@ impl LocalRunner {
             VIRTUAL_START_TIME
         };
         let mut runner = Self {
-            declarations: [files.get_resolved_paths()]
-                .into_iter()
-                .chain(declarations.unwrap_or_default())
-                .collect(),
+            declarations,
             files,
             process: host.launcher.spawn_process()?,
             host,
@@ -372,7 +396,11 @@ impl LocalRunner {
         if let Some(request) = &self.transcript.status.file_request {
             let result = match self.declarations.pop_front() {
                 Some(declaration) => declaration,
-                None => self.files.resolve_request(request).map_err(RunnerError::HostFile)?,
+                None => {
+                    let cache = self.host.launcher.get_content_cache();
+                    (self.files.resolve_locally(request, &self.host.system_files, cache))
+                        .map_err(RunnerError::HostFile)?
+                }
             };
             if let (FileRequest::Metadata(path), FileResult::Error(_)) = (request, &result) {
                 self.missing_paths.insert(OsStr::from_bytes(path).into());

@@ -9,6 +9,7 @@ use std::time::Duration;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
 
 use super::{LocalHost, LocalRunner, RunnerError, RunnerOptions};
+use crate::SystemFiles;
 
 /// `xor edi, edi; mov eax, SYS_exit_group; syscall`
 const PROBE_CODE: [u8; 9] = [0x31, 0xff, 0xb8, libc::SYS_exit_group as u8, 0, 0, 0, 0x0f, 0x05];
@@ -41,8 +42,9 @@ fn encode_probe_executable() -> Vec<u8> {
 /// `directory` is emptied first, so a probe that was killed leaves nothing for long.
 pub fn probe_host(directory: &Path) -> Result<(), RunnerError> {
     let executable_path = write_probe_executable(directory).map_err(RunnerError::Storage)?;
+    let system_files = SystemFiles::new(Vec::new(), None).with_system_paths(Vec::new());
     let options = RunnerOptions {
-        host: Some(LocalHost::create_in(directory)?),
+        host: Some(LocalHost::create_in(directory, system_files.into())?),
         restore_interval: Some(1),
         ..RunnerOptions::default()
     };

@@ -153,6 +153,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
                 limits: arguments.limits.into(),
                 ..LocalClusterOptions::default()
             };
+            crate::system_hashes::prepare_system_hashes()?;
             // The start is cancelled only at an await, where the manifest lists every started process.
             let mut signals = TerminationSignals::install_handlers()?;
             let started_count = tokio::select! {

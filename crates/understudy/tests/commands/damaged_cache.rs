@@ -1,31 +1,55 @@
-//! A host replaces a damaged entry of its content cache before a new replica uses it.
+//! No replica reads a damaged entry of the content cache.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
-use crate::support::TestCluster;
+use rustix::process::Signal;
+use understudy_testing::{expect_success, wait_until};
 
+use crate::results::kill_hosts;
+use crate::support::{TIMEOUT, TestCluster};
+
+const RULES: &str = "winning_score=100";
+
+const SCRIPT: &str = "import signal, socket
+signal.signal(signal.SIGUSR1, lambda *_: print(open('score').readline().strip(), flush=True))
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(('', 7000))
+server.recv(1)";
+
+/// With 256 MiB the hosts have no memory for the file, so that each load reads the disk.
 #[test]
-fn a_new_backup_replaces_a_damaged_cache_entry() {
-    const RULES: &[u8] = b"winning_score=100";
-    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 1s");
-    fs::create_dir(cluster.get_path("rules")).unwrap();
-    fs::write(cluster.get_path("rules/score"), RULES).unwrap();
-    let options = "--read rules --primary-host host-1 --backup-host host-2";
-    cluster.start_match("one", options);
-    let (path, expected, offset) =
-        fs::read_dir(cluster.get_path("cluster/hosts/host-2/state/content"))
-            .unwrap()
-            .find_map(|entry| {
-                let path = entry.ok()?.path();
-                let bytes = fs::read(&path).ok()?;
-                let offset = bytes.windows(RULES.len()).position(|window| window == RULES)?;
-                Some((path, bytes, offset))
-            })
-            .expect("host-2 has the pack");
-    let mut damaged_bytes = expected.clone();
-    damaged_bytes[offset] ^= 1;
-    fs::write(&path, damaged_bytes).unwrap();
+fn new_replicas_read_the_right_content_after_damage_on_every_host() {
+    for limits in ["", "--memory-capacity 256MiB"] {
+        let cluster =
+            TestCluster::start_cluster(&format!("--hosts 3 --failure-timeout 1s {limits}"));
+        fs::create_dir(cluster.get_path("rules")).unwrap();
+        let padding = " ".repeat(33 << 20);
+        fs::write(cluster.get_path("rules/score"), format!("{RULES}\n{padding}")).unwrap();
+        let start_match = |name| {
+            let arguments = format!(
+                "match start --name {name} --udp 7000 --memory 64MiB --working-dir rules \
+                 --primary-host host-1 --backup-host host-2 -- /usr/bin/python3 -c"
+            );
+            expect_success(cluster.create_command(&arguments).arg(SCRIPT));
+            wait_until(|| cluster.get_match(name)["spare"] == "host-3", TIMEOUT);
+        };
+        start_match("one");
+        for host in ["host-1", "host-2", "host-3"] {
+            let entries =
+                fs::read_dir(cluster.get_path(format!("cluster/hosts/{host}/state/content")));
+            let mut paths = entries.unwrap().map(|entry| entry.unwrap().path());
+            let path = paths.find(|path| fs::read(path).unwrap().starts_with(RULES.as_bytes()));
+            let file = fs::File::options().write(true).open(path.unwrap()).unwrap();
+            file.write_all_at(b"winning_score=900", 0).unwrap();
+        }
 
-    cluster.start_match("two", options);
-    assert!(fs::read(&path).unwrap() == expected, "{} is still damaged", path.display());
+        start_match("two");
+        kill_hosts(&cluster, &["host-1"]);
+        wait_until(|| cluster.get_match("two")["backup"] == "host-3", TIMEOUT);
+        cluster.run_command(&format!("match signal two {}", Signal::USR1.as_raw()));
+        wait_until(|| cluster.run_command("match logs two").ends_with('\n'), TIMEOUT);
+        assert_eq!(cluster.run_command("match logs two").trim(), RULES);
+        assert_eq!(cluster.get_match("two")["drift_count"], 0);
+    }
 }

@@ -49,7 +49,7 @@ fn a_match_reads_and_creates_files_after_a_deployment_and_a_drain() {
     let path = cluster.get_path("assets/map");
     fs::create_dir(cluster.get_path("assets")).unwrap();
     fs::write(&path, "content").unwrap();
-    let options = format!("{MEMBER_OPTIONS} --read / --env OPEN_PATH={}", path.display());
+    let options = format!("{MEMBER_OPTIONS} --read assets --env OPEN_PATH={}", path.display());
     cluster.start_match("one", &options);
     fs::copy("/bin/true", cluster.get_path("next")).unwrap();
     fs::rename(cluster.get_path("next"), cluster.get_path("counter")).unwrap();
@@ -60,4 +60,15 @@ fn a_match_reads_and_creates_files_after_a_deployment_and_a_drain() {
     assert_eq!(summary["exit_status"]["exited"], 7, "{summary}");
     cluster.run_command("match files one --output-dir files");
     assert_eq!(fs::read(cluster.get_path("files/home/match/result.txt")).unwrap(), b"finished");
+}
+
+#[test]
+fn a_start_and_a_check_refuse_the_read_path_root_beyond_the_limits() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    fs::File::create(cluster.get_path("sparse")).unwrap().set_len(5 << 30).unwrap();
+    for command in ["match start --name one", "check"] {
+        let arguments = format!("{command} --udp 7000 --read / -- ./counter handling");
+        cluster.expect_failure(&arguments, "declare only the directories that the program needs");
+    }
+    cluster.start_match("one", "--read /etc");
 }

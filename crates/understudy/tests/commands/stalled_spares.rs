@@ -36,18 +36,26 @@ fn a_spare_whose_process_hangs_is_replaced_before_a_failure() {
     assert_takeover_uses_replacement(&cluster);
 }
 
-/// Returns a cluster of three hosts, and the path of a file that only two have.
-fn start_cluster_with_file() -> (TestCluster, PathBuf) {
-    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 500ms");
-    let path = cluster.get_path("assets/map");
-    fs::create_dir(cluster.get_path("assets")).unwrap();
-    fs::write(&path, "content").unwrap();
-    // The third host has no copy of the file.
-    let script = r#"mount -t tmpfs tmpfs assets && "$0" cluster up --state-dir cluster --hosts 3"#;
-    let mut command = Command::new("unshare");
-    expect_success(
-        command.args(["--mount", "sh", "-c", script, EXECUTABLE]).current_dir(cluster.get_path("")),
+/// A system file. A host loads it when the match first opens it.
+const SYSTEM_FILE: &str = "/usr/local/share/assets/map";
+
+/// Returns a cluster of three hosts that have [`SYSTEM_FILE`], and the path of the copy of the third.
+fn start_cluster_with_file(content: &[u8]) -> (TestCluster, PathBuf) {
+    let run_script = |directory, script| {
+        let mut command = Command::new("sh");
+        expect_success(command.args(["-ec", script, EXECUTABLE]).current_dir(directory))
+    };
+    run_script(
+        "/".into(),
+        "mount -t tmpfs -o mode=755 tmpfs /usr/local/share; mkdir /usr/local/share/assets",
     );
+    fs::write(SYSTEM_FILE, content).unwrap();
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 500ms");
+    let script = r#"chmod -R a+rX /usr/local/share; cp -a /usr/local/share third
+        unshare --mount sh -ec 'mount --bind third /usr/local/share
+            "$0" cluster up --state-dir cluster --hosts 3' "$0""#;
+    run_script(cluster.get_path(""), script);
+    let path = cluster.get_path("third/assets/map");
     (cluster, path)
 }
 
@@ -78,12 +86,12 @@ fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
     if !enter_network_namespace() {
         return;
     }
-    let (cluster, path) = start_cluster_with_file();
-    // A file that only `/` covers enters the log when it is first opened.
-    cluster.start_match("one", &format!("{MEMBERS} --read / --env OPEN_PATH={}", path.display()));
+    let (cluster, path) = start_cluster_with_file(b"content");
+    cluster.start_match("one", &format!("{MEMBERS} --env OPEN_PATH={SYSTEM_FILE}"));
     add_fourth_host(&cluster);
 
     block_peer_links(&cluster, &["host-1", "host-2"]);
+    fs::remove_file(path).unwrap();
     cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
 
     // The progress deadline ends the fetch, and not the much longer timeout of its link.
@@ -105,14 +113,14 @@ fn a_stalled_download_does_not_fail_that_from_another_host() {
     if !enter_network_namespace() {
         return;
     }
-    let (cluster, path) = start_cluster_with_file();
+    let (cluster, path) = start_cluster_with_file(b"content");
     let other_members = "--primary-host host-2 --backup-host host-1 --spare replay";
     for (name, members) in [("one", MEMBERS), ("two", other_members)] {
-        cluster
-            .start_match(name, &format!("{members} --read / --env OPEN_PATH={}", path.display()));
+        cluster.start_match(name, &format!("{members} --env OPEN_PATH={SYSTEM_FILE}"));
         wait_until(|| cluster.get_match(name)["spare"] == "host-3", TIMEOUT);
     }
     block_peer_links(&cluster, &["host-1"]);
+    fs::remove_file(path).unwrap();
     let read_log =
         || fs::read_to_string(cluster.get_path("cluster/hosts/host-3/agent.log")).unwrap();
     cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
@@ -132,20 +140,20 @@ fn a_tree_does_not_wait_for_the_stalled_download_of_a_shared_part() {
     if !enter_network_namespace() {
         return;
     }
-    let (cluster, path) = start_cluster_with_file();
     // A file of this size is a part by itself.
-    fs::write(&path, vec![1; 5 << 20]).unwrap();
-    cluster.start_match("one", &format!("{MEMBERS} --read / --env OPEN_PATH={}", path.display()));
+    let (cluster, path) = start_cluster_with_file(&vec![1; 5 << 20]);
+    cluster.start_match("one", &format!("{MEMBERS} --env OPEN_PATH={SYSTEM_FILE}"));
     wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
     block_peer_links(&cluster, &["host-1"]);
+    fs::remove_file(path).unwrap();
     let read_log = |host| {
         fs::read_to_string(cluster.get_path(format!("cluster/hosts/{host}/agent.log"))).unwrap()
     };
     cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
     wait_until(|| read_log("host-3").contains("nor host host-1 advanced"), TIMEOUT);
 
-    let options = "--primary-host host-2 --backup-host host-3 --read";
-    cluster.start_match("two", &format!("{options} {}", cluster.get_path("assets").display()));
+    let options = "--primary-host host-2 --backup-host host-3 --read /usr/local/share/assets";
+    cluster.start_match("two", options);
     let log = read_log("host-2") + &read_log("host-3");
     assert!(!log.contains("nor host host-2 advanced for 5s"), "{log}");
 }

@@ -13,8 +13,8 @@ use understudy_protocol::files::{ContentReference, FileResult, pack};
 use understudy_protocol::ids::ContentHash;
 
 use super::ReplayError;
-use crate::ContentCache;
 use crate::runner::RunnerError;
+use crate::{ContentCache, Progress};
 
 #[derive(Default)]
 struct State {
@@ -141,7 +141,8 @@ impl ReplayFiles {
             self.directories.iter().flat_map(|directory| names.map(|name| directory.join(name)));
         [path.to_owned()].into_iter().chain(alternatives).any(|candidate| {
             let path = candidate.into_os_string().into_vec();
-            self.cache.import_from_path(&ContentReference { path, ..*reference })
+            let candidate = ContentReference { path, ..*reference };
+            self.cache.import_original(&candidate, &Progress::default()).unwrap_or(false)
         })
     }
 

@@ -19,11 +19,11 @@ use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::log::Event;
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
-use understudy_supervisor::MatchProcess;
 use understudy_supervisor::runner::{
     LocalHost, LocalRunner, ReplayError, Replayer, RunnerError, RunnerOptions, Transcript,
     transfer_snapshot,
 };
+use understudy_supervisor::{ContentReader, MatchProcess};
 
 use self::gateway::{EXCHANGE_INTERVAL, LocalGateway};
 use self::instructions::find_untrappable_instructions;
@@ -32,6 +32,7 @@ use self::play::{Player, report_load, report_traffic};
 use crate::findings::{Findings, Severity};
 use crate::output::{escape_controls, print_bytes};
 use crate::program::ProgramArguments;
+use crate::system_hashes::capture_system_tree;
 
 /// The real time after which the first run stops early. With its replay, the check takes a minute.
 const RUN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -104,6 +105,7 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
     let destinations = &arguments.destinations;
     validate_destinations(destinations).map_err(anyhow::Error::msg)?;
     let host = LocalHost::new()?;
+    capture_system_tree(&host.system_files)?;
     let options = RunnerOptions {
         host: Some(host.clone()),
         digest_interval: Some(1),
@@ -356,7 +358,8 @@ fn report_instructions(
     contents: &[ContentReference],
 ) -> Result<()> {
     for reference in contents {
-        let mut file = host.launcher.get_content_cache().open_content(&reference.hash)?;
+        let mut file =
+            ContentReader::open_entry(host.launcher.get_content_cache().clone(), &reference.hash)?;
         let mut bytes = Vec::new();
         file.by_ref().take(4).read_to_end(&mut bytes)?;
         if bytes != object::elf::ELFMAG {

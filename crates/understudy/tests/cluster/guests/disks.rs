@@ -12,6 +12,7 @@ use understudy_operator::api::MatchInfo;
 use understudy_testing::enter_wrapper;
 
 use super::proxied_match::{Member, ProxiedMatch, TIMEOUT, build_tcp_server};
+use super::system_files::{enter_system_namespace, install_file};
 use crate::harness::TestContext;
 
 fn hang_disk(server: &ProxiedMatch, host: &Option<String>) -> DiskHang {
@@ -25,13 +26,13 @@ async fn wait_until_settled(server: &ProxiedMatch) -> MatchInfo {
 
 #[tokio::test]
 async fn a_match_leaves_a_member_that_needs_its_hung_disk() {
-    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
-        return;
-    }
+    let Some(directory) = enter_system_namespace() else { return };
     let context = TestContext::acquire_context("hung-member-disk");
-    let mut program = build_tcp_server(&context, "storage_server.py");
+    let program = build_tcp_server(&context, "storage_server.py");
     // The files of a system directory are copied into the cache when they are first opened.
-    program.read_paths.push("/".into());
+    for name in ["Backup", "Primary"] {
+        install_file(&directory.join(name), name);
+    }
     let testbed = context.start_testbed(4).await;
     let server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
     let mut client = server.connect_client().await;
@@ -42,8 +43,7 @@ async fn a_match_leaves_a_member_that_needs_its_hung_disk() {
             Member::Backup => before.backup,
         };
         let _hang = hang_disk(&server, &hung_host);
-        let path = server.context.output_directory.join(format!("{member:?}"));
-        fs::write(&path, format!("{member:?}")).unwrap();
+        let path = directory.join(format!("{member:?}"));
         let reply = client.fetch_reply(&format!("read {}", path.display())).await;
         assert_eq!(reply, format!("{member:?}"));
         let after = server.testbed.wait_until_protected().await.unwrap().remove(0);

@@ -2,18 +2,13 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::process::Command;
 
-use rustix::io::Errno;
-use understudy_bench::wait::wait_until;
 use understudy_guests::build::ServerKind;
-use understudy_testing::{enter_wrapper, expect_success};
+use understudy_testing::expect_success;
 
-use super::proxied_match::{
-    FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, TIMEOUT, build_tcp_server,
-};
+use super::proxied_match::{FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
+use super::system_files::{enter_system_namespace, install_file};
 use super::tick_servers::{get_server_directory, start_tick_server, wait_for_play};
 use crate::harness::TestContext;
 
@@ -55,10 +50,9 @@ async fn a_log_and_a_database_hold_every_acknowledged_write() {
 /// what the test has left on the disk.
 #[tokio::test]
 async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
+    let Some(directory) = enter_system_namespace() else { return };
     let context = TestContext::acquire_context("host-files");
-    let directory = context.output_directory.join("assets");
     let create_content = |version: &str| format!("{}{version:_>16}", "x".repeat(3 << 20));
-    fs::create_dir(&directory).unwrap();
     let paths =
         ["overwritten", "renamed-over", "truncated", "removed"].map(|it| directory.join(it));
     let declared_directory = context.output_directory.join("declared");
@@ -69,13 +63,14 @@ async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
         fs::write(declared_directory.join(format!("large-{round}")), large_content).unwrap();
     }
     let mut program = build_tcp_server(&context, "storage_server.py");
-    // Files that only `/` covers are captured when they are first opened.
-    program.read_paths.extend(["/", declared_directory.to_str().unwrap()].map(String::from));
+    program.read_paths.push(declared_directory.to_str().unwrap().into());
+    for (index, path) in paths.iter().enumerate() {
+        install_file(path, &create_content(&index.to_string()));
+    }
     let mut server = ProxiedMatch::start_match(context, &program).await;
     let mut client = server.connect_client().await;
     for (index, path) in paths.iter().enumerate() {
         let content = create_content(&index.to_string());
-        fs::write(path, &content).unwrap();
         let size = client.fetch_reply(&format!("open {}", path.display())).await;
         assert_eq!(size, content.len().to_string());
     }
@@ -104,87 +99,6 @@ async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
     server.assert_no_drift().await;
 }
 
-/// All hosts share one file system, so the package changes at the failover.
-#[tokio::test]
-async fn a_later_primary_refuses_only_the_system_files_that_differ() {
-    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
-        return;
-    }
-    let context = TestContext::acquire_context("system-files");
-    let directory = Path::new("/usr/local/share");
-    expect_success(
-        Command::new("mount").args(["-t", "tmpfs", "-o", "mode=755", "tmpfs"]).arg(directory),
-    );
-    let install_file = |name, content| {
-        fs::write(directory.join(name), content).unwrap();
-        fs::set_permissions(directory.join(name), fs::Permissions::from_mode(0o644)).unwrap();
-    };
-    install_file("equal", "a");
-    install_file("different", "a");
-    let program = build_tcp_server(&context, "storage_server.py");
-    let mut server = ProxiedMatch::start_match(context, &program).await;
-    let mut client = server.connect_client().await;
-    server.fail_host(Member::Primary).await;
-    install_file("equal", "a");
-    install_file("different", "b");
-    for (name, errno) in [("equal", 0), ("different", Errno::STALE.raw_os_error())] {
-        let request = format!("try {}/{name}", directory.display());
-        assert_eq!(client.fetch_reply(&request).await, errno.to_string(), "{name}");
-    }
-    let hosts_directory = server.testbed.get_directory().join("hosts");
-    let find_reports = async || {
-        let hosts = server.testbed.list_hosts();
-        let logs = hosts.iter().map(|host| {
-            fs::read_to_string(hosts_directory.join(&host.name).join("agent.log")).unwrap()
-        });
-        let log: String = logs.collect();
-        let reports = log.lines().filter(|line| line.contains("a system file differs"));
-        let reports: String = reports.collect();
-        anyhow::ensure!(!reports.is_empty(), "no agent has logged the difference");
-        Ok(reports)
-    };
-    let reports = wait_until(find_reports, TIMEOUT).await.unwrap();
-    assert!(reports.contains("share/different") && !reports.contains("share/equal"), "{reports}");
-    server.assert_no_drift().await;
-}
-
-#[tokio::test]
-async fn the_read_path_root_gives_no_mix_of_two_versions() {
-    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
-        return;
-    }
-    let context = TestContext::acquire_context("root-read-path");
-    let indexed_directory = Path::new("/usr/src");
-    expect_success(Command::new("mount").args(["-t", "tmpfs", "tmpfs"]).arg(indexed_directory));
-    let [equal, different] = ["equal", "different"].map(|name| indexed_directory.join(name));
-    let [duplicate, opened, unopened] =
-        ["duplicate", "opened", "unopened"].map(|name| context.output_directory.join(name));
-    for path in [&equal, &different, &duplicate, &opened, &unopened] {
-        fs::write(path, "a").unwrap();
-    }
-    let mut program = build_tcp_server(&context, "storage_server.py");
-    program.read_paths.push("/".into());
-    let mut server = ProxiedMatch::start_match(context, &program).await;
-    let mut client = server.connect_client().await;
-    let mut run_command = async |command, path: &Path| {
-        client.fetch_reply(&format!("{command} {}", path.display())).await
-    };
-    for path in [&duplicate, &opened] {
-        assert_eq!(run_command("read", path).await, "a");
-    }
-    for (version, errno) in [("b", Errno::STALE.raw_os_error()), ("a", 0)] {
-        for path in [&different, &opened, &unopened] {
-            fs::write(path, version).unwrap();
-        }
-        server.fail_host(Member::Primary).await;
-        assert_eq!(run_command("read", &equal).await, "a");
-        for path in [&different, &unopened] {
-            assert_eq!(run_command("try", path).await, errno.to_string(), "{path:?} {version}");
-        }
-    }
-    server.assert_no_drift().await;
-}
-
 #[tokio::test]
 async fn hosts_without_the_executable_take_over() {
     let kind = ServerKind::StaticC;
@@ -199,11 +113,11 @@ async fn hosts_without_the_executable_take_over() {
 
 #[tokio::test]
 async fn a_host_that_cannot_cache_a_file_hands_the_match_over() {
+    let Some(directory) = enter_system_namespace() else { return };
     let context = TestContext::acquire_context("broken-cache");
-    let path = context.output_directory.join("map");
-    fs::write(&path, "content of a new map").unwrap();
-    let mut program = build_tcp_server(&context, "storage_server.py");
-    program.read_paths.push("/".into());
+    let path = directory.join("map");
+    install_file(&path, "content of a new map");
+    let program = build_tcp_server(&context, "storage_server.py");
     let testbed = context.start_testbed(4).await;
     let server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
     let mut client = server.connect_client().await;

@@ -34,13 +34,15 @@ fn list_files(directory: &Path) -> Vec<std::path::PathBuf> {
 }
 
 #[tokio::test]
-async fn a_match_that_may_read_everything_reads_no_key_or_state() {
+async fn a_match_that_may_read_the_directory_of_the_cluster_reads_no_key_or_state() {
     let context = TestContext::acquire_context("hidden-files");
     let mut program = build_tcp_server(&context, SERVER_SOURCE);
     let testbed = context.start_testbed(3).await;
     let link = context.output_directory.join("link");
     symlink(testbed.get_directory().join("hosts"), &link).unwrap();
-    program.read_paths.extend(["/".to_owned(), link.display().to_string()]);
+    let read_paths =
+        [testbed.get_directory(), env!("CARGO_MANIFEST_DIR").as_ref(), "/proc".as_ref(), &link];
+    program.read_paths.extend(read_paths.map(|path| path.display().to_string()));
     let server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
     let client = &mut server.connect_client().await;
     assert_eq!(

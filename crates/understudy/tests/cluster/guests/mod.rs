@@ -15,5 +15,6 @@ mod player_addresses;
 mod proxied_match;
 mod redis;
 mod streams;
+mod system_files;
 mod teeworlds;
 mod tick_servers;

@@ -1,0 +1,165 @@
+//! Makes each host of a match hold its whole lazy tree: a file is either in the system directories of
+//! the host, or in its cache. The files then outlive any failure that the match outlives.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Mutex;
+use understudy_network::link::Priority;
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::ContentHash;
+
+use super::ContentSource;
+use super::holders::{MAX_QUERY_FILE_COUNT, Peer, list_peers};
+use crate::disk::{FILE_TIMEOUT, run_file_operation};
+use crate::host::Host;
+use crate::shard::{SlotView, collect_from_replicas};
+
+/// The interval at which a host looks for a package upgrade, while other hosts may still have the old files.
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The interval at which it also looks for writes to existing files.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The time until a host asks again for files that no other had.
+const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+const DOWNLOAD_CONCURRENCY: usize = 4;
+
+/// How a tree differs from the system directories of this host.
+#[derive(Default)]
+struct TreeCopy {
+    /// The version of those directories.
+    own_tree: Option<ContentHash>,
+    /// The files that belong in the cache.
+    differences: Vec<ContentReference>,
+    /// When a search last left some of them missing.
+    failed_at: Option<Instant>,
+}
+
+/// The lazy trees that the matches of this host use. Each lock makes those matches share the work.
+#[derive(Default)]
+pub(crate) struct TreeCopies(parking_lot::Mutex<HashMap<ContentHash, Arc<Mutex<TreeCopy>>>>);
+
+/// Copies the files of `tree` that this host lacks, as far as other hosts have them. The system directories
+/// count as they were at most `max_age` ago. `leader` is asked first, and must answer.
+pub(super) async fn complete_tree(
+    host: &Arc<Host>,
+    tree: &ContentReference,
+    max_age: Duration,
+    leader: Option<Peer>,
+    check_space: impl AsyncFnOnce(u64) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (system_files, cache) = (host.system_files.clone(), host.content_cache.clone());
+    let own_tree = run_file_operation(FILE_TIMEOUT, move |progress| {
+        system_files.capture_tree(max_age, progress, &mut |_| {})
+    });
+    let own_tree = own_tree.await?.get_tree().clone();
+    let copy = host.tree_copies.0.lock().entry(tree.hash).or_default().clone();
+    let mut copy = copy.lock().await;
+    let own_hash = own_tree.get_reference().hash;
+    if copy.own_tree != Some(own_hash) && tree.hash != own_hash {
+        let (system_files, tree) = (host.system_files.clone(), tree.clone());
+        let differences = run_file_operation(FILE_TIMEOUT, move |_| {
+            anyhow::Ok(system_files.open_tree(&tree, &cache)?.list_differences(&own_tree))
+        });
+        let differences = differences.await?;
+        *copy = TreeCopy { own_tree: Some(own_hash), differences, failed_at: None };
+    } else if tree.hash == own_hash {
+        *copy = TreeCopy::default();
+    }
+
+    // Each lookup counts as a use, which keeps the copy in the cache.
+    let is_missing = |content: &ContentReference| !host.content_cache.contains_hash(&content.hash);
+    let mut missing: Vec<_> =
+        copy.differences.iter().filter(|it| is_missing(it)).cloned().collect();
+    if missing.is_empty() || copy.failed_at.is_some_and(|it| it.elapsed() < SEARCH_RETRY_DELAY) {
+        return Ok(());
+    }
+    let (file_count, byte_count) = (missing.len(), missing.iter().map(|it| it.size).sum());
+    check_space(byte_count).await?;
+    let cache = host.content_cache.clone();
+    // The results of matches need the other half.
+    run_file_operation(FILE_TIMEOUT, move |_| cache.check_free_space(byte_count.saturating_mul(2)))
+        .await
+        .context("cannot copy the system files that differ on this host")?;
+    tracing::info!(
+        file_count,
+        byte_count,
+        "copying the system files of a match that this host lacks"
+    );
+    if let Some(leader) = leader {
+        download_files(host, &leader, &missing).await?;
+    }
+    for peer in list_peers(host).iter().filter(|peer| peer.is_monitored) {
+        missing.retain(is_missing);
+        if let Err(error) = download_files(host, peer, &missing).await {
+            tracing::warn!(source = peer.identity.name, "cannot copy system files: {error:#}");
+        }
+    }
+    missing.retain(is_missing);
+    if let Some(content) = missing.first()
+        && copy.failed_at.replace(Instant::now()).is_none()
+    {
+        let (file_count, example) = (missing.len(), content.path.escape_ascii());
+        tracing::warn!(file_count, %example, "no host has these system files of a running match");
+    }
+    Ok(())
+}
+
+/// Downloads those of `contents` that `peer` holds.
+async fn download_files(
+    host: &Arc<Host>,
+    peer: &Peer,
+    contents: &[ContentReference],
+) -> anyhow::Result<()> {
+    let source = &ContentSource::new(host, peer.identity.clone(), Priority::Staging);
+    for contents in contents.chunks(MAX_QUERY_FILE_COUNT) {
+        let flags = peer.query_contents(host, contents, Priority::Staging).await?;
+        let held_contents = contents.iter().zip(flags).filter(|(_, is_held)| *is_held);
+        let downloads: Vec<_> = held_contents.map(|(it, _)| source.acquire_content(it)).collect();
+        stream::iter(downloads).buffer_unordered(DOWNLOAD_CONCURRENCY).try_collect::<()>().await?;
+    }
+    Ok(())
+}
+
+/// Completes the trees that a repair has left incomplete, or whose files this host has upgraded since.
+pub(crate) async fn run_tree_completion(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
+        let get_contents = |slot: &SlotView<'_>| slot.replica.get_prerequisites().contents;
+        let mut hosted = collect_from_replicas(&host.mailboxes, get_contents).await;
+        hosted.extend(host.spares.list_contents().into_iter().map(|(_, contents)| contents));
+        let contents = hosted.iter().flat_map(|contents| contents.iter());
+        let trees: HashMap<_, _> =
+            contents.filter(|it| it.is_lazy_tree()).map(|it| (it.hash, it.clone())).collect();
+        host.tree_copies
+            .0
+            .lock()
+            .retain(|hash, it| trees.contains_key(hash) || Arc::strong_count(it) > 1);
+        if trees.is_empty() {
+            continue;
+        }
+        let system_files = host.system_files.clone();
+        let refresh = run_file_operation(FILE_TIMEOUT, move |progress| {
+            system_files.refresh_tree(progress, &mut |_| {})?;
+            system_files.capture_tree(FILE_CHECK_INTERVAL, progress, &mut |_| {})
+        });
+        if let Err(error) = refresh.await {
+            tracing::warn!("cannot check the system directories: {error:#}");
+            tokio::time::sleep(SEARCH_RETRY_DELAY).await;
+            continue;
+        }
+        // The index of a spare that is being created may not have arrived.
+        for tree in trees.values().filter(|tree| host.content_cache.contains_content(tree)) {
+            if let Err(error) =
+                complete_tree(&host, tree, Duration::MAX, None, async |_| Ok(())).await
+            {
+                tracing::warn!("cannot complete the system files of a match: {error:#}");
+            }
+        }
+    }
+}

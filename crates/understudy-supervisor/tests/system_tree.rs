@@ -1,0 +1,270 @@
+//! The system tree of a match is fixed at its start, and names each file by its content.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tempfile::TempDir;
+use understudy_protocol::files::index::{EntryBody, IndexEntry, encode_index};
+use understudy_protocol::files::{FileKind, FileMetadata, FileRequest, FileResult, PathSource};
+use understudy_protocol::ids::ContentHash;
+use understudy_protocol::program::ProgramSpec;
+use understudy_supervisor::{
+    ContentCache, HostFiles, LazyFiles, LazyTree, Progress, SystemFiles, SystemTree,
+};
+
+/// A scan trusts the version of a file only if that is older than 2 s.
+const SETTLING_TIME: Duration = Duration::from_millis(2_100);
+
+/// Enough work for a scan to store its hashes.
+const LARGE_FILE_BYTES: u64 = 9 << 20;
+
+/// A machine whose only system directory is `root/usr/lib`.
+struct Machine {
+    directory: TempDir,
+    cache: Arc<ContentCache>,
+}
+
+impl Machine {
+    fn new(parent: &str) -> Self {
+        let directory = TempDir::new_in(fs::canonicalize(parent).unwrap()).unwrap();
+        let cache = ContentCache::open_directory(directory.path().join("cache"), 1 << 30).unwrap();
+        fs::create_dir(directory.path().join("hashes")).unwrap();
+        let machine = Self { directory, cache: Arc::new(cache) };
+        machine.write_file("usr/lib/rules", "a");
+        machine
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join("root").join(name)
+    }
+
+    /// All files have the same modification time.
+    fn write_file(&self, name: &str, content: &str) -> File {
+        let path = self.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, content).unwrap();
+        self.set_mode(name, 0o644);
+        let file = File::options().read(true).write(true).open(path).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        file
+    }
+
+    fn set_mode(&self, name: &str, mode: u32) {
+        fs::set_permissions(self.get_path(name), Permissions::from_mode(mode)).unwrap();
+    }
+
+    fn start_agent(&self) -> SystemFiles {
+        let hidden_paths = vec![self.get_path("usr/lib/state")];
+        SystemFiles::new(hidden_paths, Some(&self.directory.path().join("hashes")))
+            .with_system_paths(vec![self.get_path("usr/lib")])
+    }
+
+    /// Returns what a match with `tree` reads from `name` on this machine, or the errno.
+    fn read_file(&self, agent: &SystemFiles, tree: &SystemTree, name: &str) -> Result<String, i32> {
+        let request = FileRequest::Content(self.get_path(name).into_os_string().into_vec());
+        let files = LazyFiles::new(tree.get_tree().clone());
+        match files.resolve_locally(&request, agent, &self.cache).unwrap() {
+            FileResult::OpenedFile(file) => {
+                Ok(String::from_utf8(self.cache.read_entry(&file.0.hash).unwrap()).unwrap())
+            }
+            FileResult::Error(errno) => Err(errno),
+            result => panic!("{result:?}"),
+        }
+    }
+
+    fn list_names(&self, tree: &SystemTree, name: &str) -> Vec<String> {
+        let request = FileRequest::Listing(self.get_path(name).into_os_string().into_vec());
+        let result = LazyFiles::new(tree.get_tree().clone()).answer_request(&request);
+        let FileResult::Listing(entries) = result else { panic!("{result:?}") };
+        entries.into_iter().map(|entry| String::from_utf8(entry.name).unwrap()).collect()
+    }
+
+    fn open_host_files(&self, read_path: &str) -> std::io::Result<HostFiles> {
+        let program = ProgramSpec {
+            read_paths: vec![self.get_path(read_path).display().to_string()],
+            ..ProgramSpec::new("/absent", Vec::new())
+        };
+        let tree = capture_tree(&self.start_agent());
+        HostFiles::new(&program, tree, self.cache.clone(), &Progress::default())
+    }
+}
+
+fn capture_tree(agent: &SystemFiles) -> Arc<SystemTree> {
+    agent.capture_tree(Duration::ZERO, &Progress::default(), &mut |_| {}).unwrap()
+}
+
+#[test]
+fn a_file_with_an_equal_size_and_time_never_passes_for_another() {
+    let machine = Machine::new("/tmp");
+    for index in 0..5001 {
+        machine.write_file(&format!("usr/lib/newer/{index}"), "");
+    }
+    let agent = machine.start_agent();
+    let first_tree = capture_tree(&agent);
+    machine.write_file("usr/lib/rules", "b");
+    assert_eq!(machine.read_file(&agent, &first_tree, "usr/lib/rules"), Err(libc::ESTALE));
+
+    let second_tree = capture_tree(&agent);
+    let differences = first_tree.get_tree().list_differences(second_tree.get_tree());
+    assert!(
+        matches!(&differences[..], [file] if file.path.ends_with(b"/rules")),
+        "{differences:?}"
+    );
+    assert_eq!(machine.read_file(&agent, &second_tree, "usr/lib/rules").unwrap(), "b");
+    machine.write_file("usr/lib/rules", "a");
+    assert_eq!(machine.read_file(&agent, &first_tree, "usr/lib/rules").unwrap(), "a");
+}
+
+#[test]
+fn an_upgrade_changes_the_tree_of_the_next_match_only() {
+    /// The change, the names in `usr/lib` afterwards, and whether a check of the directories finds it.
+    type Upgrade = (fn(&Machine), &'static [&'static str], bool);
+    let upgrades: [Upgrade; 6] = [
+        (|it| drop(it.write_file("usr/lib/added", "")), &["added", "deep", "rules"], true),
+        (|it| fs::remove_file(it.get_path("usr/lib/rules")).unwrap(), &["deep"], true),
+        (|it| it.set_mode("usr/lib/rules", 0o600), &["deep"], false),
+        (|it| it.set_mode("usr/lib/private", 0o644), &["deep", "private", "rules"], true),
+        (|it| drop(it.write_file("usr/lib/deep/er/file", "b")), &["deep", "rules"], false),
+        (|it| symlink("deep", it.get_path("usr/lib/state")).unwrap(), &["rules", "state"], true),
+    ];
+    let machines = upgrades.map(|_| Machine::new("/tmp"));
+    for machine in &machines {
+        machine.write_file("usr/lib/deep/er/file", "a");
+        machine.write_file("usr/lib/private", "");
+        machine.set_mode("usr/lib/private", 0o600);
+    }
+    std::thread::sleep(SETTLING_TIME);
+    for (machine, (apply_upgrade, expected_names, changes_directory)) in
+        machines.iter().zip(upgrades)
+    {
+        let agent = machine.start_agent();
+        let old_tree = capture_tree(&agent);
+        machine.write_file("usr/unrelated", "");
+        assert!(Arc::ptr_eq(old_tree.get_tree(), capture_tree(&agent).get_tree()));
+        apply_upgrade(machine);
+        let new_tree = match changes_directory {
+            true => agent.refresh_tree(&Progress::default(), &mut |_| {}).unwrap(),
+            false => capture_tree(&agent),
+        };
+        assert_eq!(machine.list_names(&old_tree, "usr/lib"), ["deep", "rules"]);
+        assert_eq!(machine.list_names(&new_tree, "usr/lib"), expected_names);
+        if expected_names.contains(&"deep") {
+            let expected = fs::read_to_string(machine.get_path("usr/lib/deep/er/file")).unwrap();
+            assert_eq!(
+                machine.read_file(&agent, &new_tree, "usr/lib/deep/er/file").unwrap(),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn a_stored_hash_saves_the_read_and_is_replaced_if_it_is_wrong() {
+    let machine = Machine::new("/dev/shm");
+    machine.write_file("usr/lib/large", "").set_len(LARGE_FILE_BYTES).unwrap();
+    let file = machine.write_file("usr/lib/rules", "a");
+    // SAFETY: Only this test writes to the file, and nothing truncates it.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    mapping[0] = b'a';
+    std::thread::sleep(SETTLING_TIME);
+    let first_tree = capture_tree(&machine.start_agent());
+
+    // On tmpfs a later store changes no metadata, so the next agent keeps the stored hash.
+    mapping[0] = b'b';
+    let agent = machine.start_agent();
+    let tree = capture_tree(&agent);
+    assert_eq!(tree.get_tree().list_differences(first_tree.get_tree()), []);
+    assert_eq!(machine.read_file(&agent, &tree, "usr/lib/rules"), Err(libc::ESTALE));
+    for agent in [machine.start_agent(), agent] {
+        assert_eq!(machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules").unwrap(), "b");
+    }
+
+    // A damaged store counts as empty.
+    let store_path = machine.directory.path().join("hashes/system.scan-1");
+    let mut bytes = fs::read(&store_path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(store_path, bytes).unwrap();
+    mapping[0] = b'a';
+    assert_eq!(
+        capture_tree(&machine.start_agent()).get_tree().list_differences(first_tree.get_tree()),
+        []
+    );
+}
+
+#[test]
+fn a_read_path_above_the_system_directories_copies_all_that_it_adds_to_them() {
+    let machine = Machine::new("/tmp");
+    for name in ["srv/game/map", "usr/include/header", "usr/lib/deep/private", "usr/lib/state/key"]
+    {
+        machine.write_file(name, name);
+    }
+    machine.set_mode("usr/lib/deep/private", 0o600);
+    let results =
+        machine.open_host_files("").unwrap().capture_declared_paths(false, &Progress::default());
+    let root = machine.get_path("").into_os_string().into_vec();
+    let describe_result = |result: &FileResult| {
+        let FileResult::Declaration(declaration) = result else { panic!("{result:?}") };
+        let source = match &declaration.source {
+            PathSource::LazyTree(_) => "lazy",
+            PathSource::File(content) | PathSource::Tree(content) => {
+                assert!(machine.cache.contains_content(content));
+                "copied"
+            }
+            source => panic!("{source:?}"),
+        };
+        Some(format!("{} {source}", declaration.path.strip_prefix(&root[..])?.escape_ascii()))
+    };
+    let expected = [
+        "usr/lib/deep/private copied",
+        "usr/lib/deep lazy",
+        "usr/lib lazy",
+        "usr/include copied",
+        "usr lazy",
+        "srv copied",
+    ];
+    assert_eq!(results.unwrap().iter().filter_map(describe_result).collect::<Vec<_>>(), expected);
+
+    machine.write_file("srv/huge", "").set_len(5 << 30).unwrap();
+    let error = machine.open_host_files("").unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::InvalidInput, "{error}");
+    assert!(error.to_string().contains("srv/huge"), "{error}");
+    machine.open_host_files("srv").unwrap();
+}
+
+#[test]
+fn the_quota_and_an_unreadable_directory_give_errors() {
+    let create_entry = |name: &'static str, kind, size, body| IndexEntry {
+        name: name.as_bytes(),
+        metadata: FileMetadata {
+            kind,
+            permissions: 0o755,
+            size,
+            modified_seconds: 0,
+            modified_nanoseconds: 0,
+            inode: Default::default(),
+        },
+        body,
+    };
+    let create_body = |byte| EntryBody::Content { hash: ContentHash([byte; 32]), pack_index: None };
+    let entries = [
+        create_entry("", FileKind::Directory, 0, EntryBody::Children(1..4)),
+        create_entry("a", FileKind::Regular, 10 << 30, create_body(1)),
+        create_entry("b", FileKind::Regular, 10 << 30, create_body(2)),
+        create_entry("damaged", FileKind::Directory, 0, EntryBody::Unreadable(libc::EIO)),
+    ];
+    let files =
+        LazyFiles::new(Arc::new(LazyTree::from_index(encode_index(entries.into_iter(), &[]))));
+    let open_file = |path: &str| files.answer_request(&FileRequest::Content(path.into()));
+    assert!(open_file("/a").get_content().is_some());
+    assert_eq!(open_file("/b"), FileResult::Error(libc::EDQUOT));
+    assert!(open_file("/a").get_content().is_some());
+
+    let listing = files.answer_request(&FileRequest::Listing("/damaged".into()));
+    assert_eq!(listing, FileResult::Error(libc::ESTALE));
+    let lookup = files.answer_request(&FileRequest::Metadata("/damaged/file".into()));
+    assert!(matches!(lookup, FileResult::Metadata(metadata) if metadata.inode.is_stale));
+}

@@ -1,0 +1,67 @@
+# An immutable root
+
+## Problem
+
+System files came from whichever host was the primary at their first open. A *system index* of 24-bit fingerprints, and a comparison of the files that the match had opened, tried to tell
+when that was wrong. Each of four known bugs was a place where metadata stood in for content:
+
+| Bug | What stood in for content |
+|---|---|
+| [K18](bugs/K18-system-files-of-another-host.md) | Size and time, until a background thread had hashed the file |
+| [WR3](bugs/WR3-read-paths-above-the-system.md) | Nothing: `--read /` had no index outside `/etc` and `/usr` |
+| [YL2](bugs/YL1-YL3-change-times-and-history.md) | A change time decided whether a difference was a deployment |
+| [YH7](bugs/YH7-damaged-cache-entry.md) | The status of a cache entry, for 60 s after its hash |
+
+Even a correct refusal was a poor result: a failover to a host with other packages gave `ESTALE`, although the first host had had the file.
+
+## Design
+
+- **One tree.** The first primary names its system tree in the log, by the hash of an index with the hash of every file. Every answer to a file request is a function of that index, so primaries cannot differ.
+- **Metadata only saves work.** A stored scan lets a host skip the hash of a file whose inode, size and times are unchanged. If that is wrong, the load fails its hash, the match gets an error or a peer's copy, and the next scan hashes the file again.
+- **Every member holds the whole tree,** in its own system directories or in its cache. The requirement was that lazy content is on three hosts across zones. Placement already spreads the members, so this rule
+  gives it without a registry of holders, and a match cannot outlive its files except by an upgrade of all its hosts. With `--copies 2` there are only two holders.
+- **Only the system tree is lazy.** All else that a read path shows is copied, also under `/`. A lazy `/var` or `/srv` would lose each file that is edited after the start.
+- **Processes map sealed memory files,** which are filled while the bytes are hashed.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Old versions after an upgrade of all hosts | Copy the system tree on each host | Rejected: 7.2 GiB for each host and version here |
+| | Hard links into the cache | Rejected on paper: `protected_hardlinks` forbids them to the agent's user, and they change the times of the originals |
+| | Keep a descriptor of each file | Rejected on paper: 130,000 descriptors for each agent, and no help against a write in place |
+| | **Copy from peers after one's own upgrade; otherwise an error** | Chosen |
+| Who searches the index | The process, as for declared trees | Rejected: each recording would need the index of 10 MB |
+| | **The primary, which logs each answer** | Chosen. The steps of a start are as before |
+| When to hash | At the first start | Measured earlier: 33 s from the disk and 7.5 s from the page cache, on one thread |
+| | **Before the agent is ready, on all cores, once for a user** | Chosen: 10.6 s on a first run, and 1.5 s from the page cache |
+| What to store | A table from file version to hash | Built first. Each process still walked the directories: a warm `cluster up` took 980 ms against 85 ms, and `check` 590 ms against 160 ms |
+| | **The whole scan: the index and the inode numbers** | Chosen. A process loads it and compares statuses, and reads no directory |
+| Freshness at a start | Directories only | Rejected: it misses a write in place, which was the bug WR1 |
+| | inotify | Rejected on paper: 15,000 watches for each agent from a quota that the user's other programs need, and no events for mounts or network file systems |
+| | **The status of every file** | Chosen, as before. The backup and the spare now do it too, since they must know what they hold |
+| Damage in the cache | Hash at each start and for each replica | Measured earlier: 40 starts that share 128 MiB took 27 s instead of 10 s, and damage after the hash still passed |
+| | fs-verity | Rejected: it needs a file system that was created with it |
+| | **Sealed memory files, up to an eighth of the memory** | Chosen. Beyond the budget each open hashes the file on disk |
+
+The figures are from a shared 32-core VM at a load average of 30 to 45. [Performance](../docs/performance.md#host-files) has the final ones.
+
+## Wrong guesses
+
+- The first scan recorded the times of `/`, `/etc` and `/usr`. Any new file in `/etc` would then have created another index of 10 MB on every host. Those directories now have no times in the tree.
+- Size and both times seemed enough to recognise a file. Two hosts that share a store can have different files that were written within one clock tick, so the inode number is compared too.
+
+## Images
+
+An image is one more lazy tree, and needs no new message or record.
+
+| Need | Where it fits |
+|---|---|
+| 100,000 files | An index of about 7 MB, which `encode_index` builds from entries of any source. Whiteouts are applied before that |
+| Hard links | `HardLinks::id` is any 64-bit value. An importer derives it from the first path, so that all hosts build one index |
+| Owners, set-id and sticky bits | `permissions` has 16 bits. `EncodedKind` takes a further variant with the owner, as it did for the inode metadata, and old recordings still decode |
+| Lazy loading from peers | `Request::FindContents` asks for files by hash. A host that has pulled the layers answers from its cache |
+| A warm start within 0.5 s | An image cannot change, so it needs no comparison of statuses |
+| Three holders | `complete_tree` copies all that a member lacks, which for an image is everything. That is right for durability and slow for a first start: it should count the hosts that hold the image instead, and fetch packs, for which the index has room |
+
+Declared paths overlay a lazy tree already. `layout.rs` in the kernel still generates `/etc/passwd`, and nodes have no owner.
