@@ -92,21 +92,20 @@ pub struct LocalHost {
 impl LocalHost {
     /// Creates a host with an empty cache.
     pub fn new() -> io::Result<Arc<Self>> {
-        Self::create_in(&std::env::temp_dir(), SYSTEM_FILES.clone())
+        let information = rustix::system::sysinfo();
+        let memory_bytes = information.totalram * u64::from(information.mem_unit);
+        Self::create_in(&std::env::temp_dir(), SYSTEM_FILES.clone(), memory_bytes)
     }
 
     /// Creates a host with `system_files`, and an empty cache below `parent_directory`.
-    pub fn create_in(
+    fn create_in(
         parent_directory: &Path,
         system_files: Arc<SystemFiles>,
+        memory_bytes: u64,
     ) -> io::Result<Arc<Self>> {
         let directory = TempDir::with_prefix_in("understudy-content-", parent_directory)?;
-        let memory = rustix::system::sysinfo();
-        let cache = ContentCache::open_directory(
-            directory.path(),
-            memory.totalram * u64::from(memory.mem_unit),
-        )?;
-        let launcher = Launcher::new(Arc::new(cache), ContentPolicy::Shared)?;
+        let cache = Arc::new(ContentCache::open_directory(directory.path(), memory_bytes)?);
+        let launcher = Launcher::new(cache, ContentPolicy::Shared)?;
         Ok(Arc::new(Self { launcher, system_files, _cache_directory: directory }))
     }
 

@@ -44,7 +44,8 @@ pub fn probe_host(directory: &Path) -> Result<(), RunnerError> {
     let executable_path = write_probe_executable(directory).map_err(RunnerError::Storage)?;
     let system_files = SystemFiles::new(Vec::new(), None).with_system_paths(Vec::new());
     let options = RunnerOptions {
-        host: Some(LocalHost::create_in(directory, system_files.into())?),
+        // Without memory the program runs from the disk, as content beyond the budget does.
+        host: Some(LocalHost::create_in(directory, system_files.into(), 0)?),
         restore_interval: Some(1),
         ..RunnerOptions::default()
     };
