@@ -32,6 +32,20 @@ static long count_until_flag(void) {
     return count;
 }
 
+static void *count_forever(void *count) {
+    for (;; getppid())
+        for (int index = 0; index < 100000000; index++) ++*(volatile long *)count;
+    return NULL;
+}
+
+// Answers each byte with the count of a thread that never blocks, and so with the point of its preemption.
+static void report_races(int connection) {
+    static long count;
+    start_thread(count_forever, &count);
+    for (char byte = '\n'; byte == '\n' && dprintf(connection, "%ld\n", *(volatile long *)&count) > 0;)
+        CHECK(read(connection, &byte, 1) == 1);
+}
+
 // After SIGUSR1, nearly fills the largest send buffer with numbered lines.
 static void send_backlog(int connection) {
     enum { LINE_BYTES = 16, LINE_COUNT = 61440 };
@@ -75,7 +89,11 @@ static void *run_command(void *argument) {
         join_thread(thread);
         is_flag_set = false;
         dprintf(connection, "done\n");
-    } else if (strcmp(command, "count\n") == 0) {
+    } else if (strcmp(command, "background\n") == 0) {
+        report_races(connection);
+    } else if (strcmp(command, "count\n") == 0 || strcmp(command, "native count\n") == 0) {
+        // After that many short runs, a thread gets no time slices.
+        for (int index = 0; command[0] == 'n' && index < 210; index++) usleep(50000);
         pthread_t thread = start_thread(set_flag, NULL);
         dprintf(connection, "%ld\n", count_until_flag());
         join_thread(thread);

@@ -16,7 +16,9 @@ static void run_job(long round_count) {
 
 static void *save_world(void *) {
     CHECK(pthread_setname_np(pthread_self(), "saver") == 0);
-    run_job(220000000);
+    // It has too few branches to be divided into time slices.
+    uint64_t state = 1;
+    for (long index = 0; index < 110000; index++) __asm__ volatile(".rept 2000\nimul %0, %0\n.endr" : "+r"(state));
     pause();
     return NULL;
 }

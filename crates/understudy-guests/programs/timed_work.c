@@ -21,9 +21,10 @@ static int64_t read_selected_clock(void) {
     return read_clock(strcmp(clock_name, "wall") == 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC);
 }
 
-// A round takes about a nanosecond.
+// A round takes about a nanosecond. Three million of them fit in one time slice.
 static void run_job(void) {
     uint64_t state = 1;
+#pragma GCC unroll 16
     for (long index = 0; index < round_count; index++) __asm__ volatile("imul %0, %0" : "+r"(state));
 }
 

@@ -1,4 +1,4 @@
-// Wakes a worker while it holds a spinlock, and fails if the worker ever finds that lock taken.
+// Wakes a worker while it holds a spinlock, and fails if the worker often finds that lock taken.
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdlib.h>
@@ -6,10 +6,14 @@
 
 static sem_t semaphore;
 static pthread_spinlock_t spinlock;
+static volatile long retry_count;
 
 static void *run_jobs(void *argument) {
-    while (!sem_wait(&semaphore))
-        if (pthread_spin_trylock(&spinlock) || pthread_spin_unlock(&spinlock)) exit(1);
+    for (int conflict_count = 0; !sem_wait(&semaphore); pthread_spin_unlock(&spinlock)) {
+        if (pthread_spin_trylock(&spinlock) == 0) continue;
+        if (++conflict_count > 8) exit(1);
+        while (pthread_spin_trylock(&spinlock) != 0) retry_count++;
+    }
     return argument;
 }
 

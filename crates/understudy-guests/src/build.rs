@@ -54,15 +54,7 @@ pub fn build_server(
             run_tool(command.arg(&executable).current_dir(get_crate_directory()))?;
             create_program(&executable.join("debug/tokio-tick-server"))?
         }
-        ServerKind::Java => {
-            let mut command = Command::new("javac");
-            command.args(["-Xlint:all", "-Werror", "-d"]).arg(&executable);
-            run_tool(command.arg(get_source("Server.java")))?;
-            let mut program = create_interpreted_program("/usr/bin/java", &executable)?;
-            program.arguments.insert(0, "--class-path".into());
-            program.arguments.push("Server".into());
-            program
-        }
+        ServerKind::Java => compile_java(&get_source("Server.java"), &executable)?,
     };
     program.arguments.push(port_number.to_string());
     let transports = [Transport::Udp, Transport::Tcp];
@@ -118,7 +110,13 @@ pub fn build_program(
     if file_name.ends_with(".py") {
         return create_interpreted_program(PYTHON_PATH, &source);
     }
+    if file_name.ends_with(".mjs") {
+        return create_node_program(&source);
+    }
     let executable = output_directory.join(file_name).with_extension("");
+    if file_name.ends_with(".java") {
+        return compile_java(&source, &executable);
+    }
     if file_name.ends_with(".go") {
         let mut command = Command::new("go");
         run_tool(command.arg("build").args(options).arg("-o").arg(&executable).arg(source))?;
@@ -138,6 +136,16 @@ pub fn compile_source(source: &Path, options: &[&str], executable: &Path) -> Res
     command.args(["-O2", "-Wall", "-Wextra", "-pthread", "-o"]).arg(executable).arg(source);
     run_tool(command.args(options).arg("-lm"))?;
     create_program(executable)
+}
+
+/// Compiles `source`, whose main class has the name of the file, to `class_directory`.
+fn compile_java(source: &Path, class_directory: &Path) -> Result<ProgramSpec> {
+    let mut command = Command::new("javac");
+    run_tool(command.args(["-Xlint:all", "-Werror", "-d"]).arg(class_directory).arg(source))?;
+    let mut program = create_interpreted_program("/usr/bin/java", class_directory)?;
+    program.arguments.insert(0, "--class-path".into());
+    program.arguments.push(convert_path(Path::new(source.file_stem().unwrap_or_default()))?);
+    Ok(program)
 }
 
 fn create_program(executable: &Path) -> Result<ProgramSpec> {

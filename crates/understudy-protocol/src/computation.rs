@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::Event;
+
 /// The bound on each list of a [`CostUpdate`]. A process reports further entries in a later step.
 pub const MAX_COST_ENTRY_COUNT: usize = 64;
 
@@ -20,9 +22,19 @@ pub struct StepMeasurement {
     pub busiest_thread: Option<ThreadIdentity>,
     /// The content of the [`crate::log::Event::CostUpdate`] of the next record.
     pub cost_update: Option<Box<CostUpdate>>,
+    /// Unless it is empty, the content of the [`crate::log::Event::SliceUpdate`] of the next record.
+    pub slice_update: SliceUpdate,
 }
 
 impl StepMeasurement {
+    /// Removes the events that the primary copies into the next record.
+    pub fn take_events(&mut self) -> impl Iterator<Item = Event<'static>> + use<> {
+        let slice_update = Some(std::mem::take(&mut self.slice_update));
+        let slice_update = slice_update.filter(|update| *update != SliceUpdate::default());
+        let cost_event = self.cost_update.take().map(Event::CostUpdate);
+        cost_event.into_iter().chain(slice_update.map(Event::SliceUpdate))
+    }
+
     /// Drops the entries beyond [`MAX_COST_ENTRY_COUNT`], which only a corrupt process sends.
     pub fn truncate_lists(&mut self) {
         if let Some(update) = &mut self.cost_update {
@@ -63,4 +75,13 @@ pub struct CostUpdate {
     pub estimates: Vec<(u32, u32)>,
     /// Thread ids, each with the nanoseconds of CPU time that its CPU clock lacks.
     pub thread_times: Vec<(u32, u64)>,
+}
+
+/// Measured computation, from which the time slices of threads follow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceUpdate {
+    /// A thread id, with the number of branches in its slices from now on.
+    pub branch_count: Option<(u32, u32)>,
+    /// The id of a thread that has run natively for long, and so gets slices again.
+    pub long_running_thread: Option<u32>,
 }

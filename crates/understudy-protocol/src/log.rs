@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
-use crate::computation::CostUpdate;
+use crate::computation::{CostUpdate, SliceUpdate};
 use crate::destination::Destination;
 use crate::files::{ContentReference, FileResult};
 use crate::ids::{PlayerIndex, SignalId, Step};
@@ -148,6 +148,8 @@ pub enum Event<'a> {
         /// Whether the player has ended its stream in order, although that end may not be logged yet.
         has_input_end: bool,
     },
+    /// What the primary has measured of the time slices of the preceding step.
+    SliceUpdate(SliceUpdate),
 }
 
 /// A borrowed, encoded record with its decoded header.

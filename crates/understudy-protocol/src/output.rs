@@ -42,6 +42,8 @@ pub struct StepStatus {
     pub was_preempted: bool,
     /// Whether the runtime has ended the step before all threads had blocked.
     pub was_interrupted: bool,
+    /// Whether a thread waits for its next time slice. That needs only a record, which may come before `next_timer`.
+    pub has_unfinished_slices: bool,
     /// How the process ended. Later records are accepted and produce no output.
     pub exit_status: Option<ExitStatus>,
     /// The CPU time of the step on this host.

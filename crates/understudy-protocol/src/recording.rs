@@ -25,6 +25,9 @@ const MAX_ENTRY_BYTES: usize = 8 + DIGEST_BYTES + MAX_RECORD_BYTES;
 /// The argument of a runtime process that replays a recording.
 pub const REPLAY_ARGUMENT: &str = "--replay";
 
+/// The argument of a runtime process for tests, which translates every thread and flushes its code cache at random.
+pub const STRESS_ARGUMENT: &str = "--stress-translator";
+
 /// A match appends no entry to a recording of this length. It is a constant, so that every member
 /// ends the recording at the same step.
 pub const RECORDING_QUOTA_BYTES: u64 = 512 << 20;

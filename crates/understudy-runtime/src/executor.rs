@@ -3,6 +3,7 @@
 use understudy_kernel::identity::PARENT_PROCESS_ID;
 use understudy_kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
 use understudy_protocol::codec::DecodeError;
+use understudy_protocol::computation::SliceUpdate;
 use understudy_protocol::files::FileRequest;
 use understudy_protocol::log::{Event, MachineVersion, Record};
 use understudy_protocol::output::{MAX_STEP_OUTPUT_BYTES, StepStatus};
@@ -14,6 +15,7 @@ use crate::computation::profiler::Profiler;
 use crate::memory::{AddressSpace, ContentSource};
 use crate::process::{StepResult, Task};
 use crate::signals::{MAX_SIGNAL, SignalRecord};
+use crate::translator::Translator;
 
 /// How far the clock may run ahead of the record's sample, beyond charged computation. Then the step ends
 /// with a timer at the current time, which turns a busy-wait into a sleep and lets inputs in.
@@ -35,9 +37,15 @@ pub struct Executor<'a> {
     pub content: &'a mut dyn ContentSource,
     pub outputs: &'a mut Vec<u8>,
     pub profiler: &'a mut Profiler,
+    pub translator: &'a mut Translator,
     /// The request that suspends the process until the next step.
     pub file_request: Option<FileRequest>,
     pub was_preempted: bool,
+    pub has_slice_ended: bool,
+    /// Whether the step has an update for a player.
+    pub has_update: bool,
+    /// What this host has measured of the slices in the step.
+    pub slice_update: SliceUpdate,
 }
 
 /// Why no further thread runs in a step. The fields are those of [`StepStatus`].
@@ -45,6 +53,7 @@ enum RunEnd {
     Exited,
     Interrupted { next_timer: Option<GuestTime> },
     Blocked { next_timer: Option<GuestTime>, wakes_on_input: bool },
+    BetweenSlices { next_timer: Option<GuestTime>, wakes_on_input: bool },
 }
 
 impl<'a> Executor<'a> {
@@ -55,6 +64,7 @@ impl<'a> Executor<'a> {
         content: &'a mut dyn ContentSource,
         outputs: &'a mut Vec<u8>,
         profiler: &'a mut Profiler,
+        translator: &'a mut Translator,
     ) -> Self {
         Self {
             kernel,
@@ -63,8 +73,12 @@ impl<'a> Executor<'a> {
             content,
             outputs,
             profiler,
+            translator,
             file_request: None,
             was_preempted: false,
+            has_slice_ended: false,
+            has_update: false,
+            slice_update: SliceUpdate::default(),
         }
     }
 
@@ -107,6 +121,7 @@ impl<'a> Executor<'a> {
                     Event::DigestMemory => wants_memory_digest = true,
                     Event::StartUp => self.task.start_up.is_active = true,
                     Event::CostUpdate(update) => self.apply_cost_update(&update),
+                    Event::SliceUpdate(update) => self.apply_slice_update(update),
                     Event::Signal(signal) => self.receive_signal(signal.into()),
                     event => self.call_kernel(|kernel, guest| kernel.apply_event(guest, &event)),
                 }
@@ -123,11 +138,16 @@ impl<'a> Executor<'a> {
                 RunEnd::Blocked { next_timer, wakes_on_input } => {
                     (status.next_timer, status.wakes_on_input) = (next_timer, wakes_on_input)
                 }
+                RunEnd::BetweenSlices { next_timer, wakes_on_input } => {
+                    (status.next_timer, status.wakes_on_input) = (next_timer, wakes_on_input);
+                    (status.was_interrupted, status.has_unfinished_slices) = (true, true);
+                }
             }
             self.close_guards();
             self.memory.free_retained_pages();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
-            status.measurement = self.finish_computation(record.header.is_late, status.next_timer);
+            status.measurement = self.finish_computation(record.header.is_late, &status);
+            status.measurement.slice_update = self.finish_slices();
         }
         status.file_request = self.file_request;
         status.wants_clock_sample = self.task.start_up.is_sample_requested;
@@ -168,6 +188,12 @@ impl<'a> Executor<'a> {
                     self.task.is_waiting_for_real_time = true;
                     self.task.computation.sample_deferred_computation();
                     return RunEnd::Interrupted { next_timer: Some(now) };
+                }
+                // Inputs and updates do not wait for a slice.
+                let resumes_slice = self.task.threads.select_thread();
+                if self.has_slice_ended || (resumes_slice && self.has_update) {
+                    let wakes_on_input = self.get_kernel().wakes_on_input();
+                    return RunEnd::BetweenSlices { next_timer, wakes_on_input };
                 }
                 self.run_current_thread();
                 continue;

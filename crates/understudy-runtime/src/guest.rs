@@ -148,6 +148,10 @@ impl Guest for Executor<'_> {
     }
 
     fn emit_output(&mut self, output: &Output<'_>) {
+        if matches!(output, Output::Update { .. }) {
+            self.has_update = true;
+            self.task.threads.tick_thread = Some(self.task.clock.get_running_thread());
+        }
         encode_into(output, self.outputs);
     }
 

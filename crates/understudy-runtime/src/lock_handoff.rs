@@ -1,24 +1,16 @@
 //! Lets a thread get a lock whose owner is switched out only while it holds it, from machine version 3.
 //!
 //! In a handoff, a woken thread that appears to starve runs before its waker, which stays ahead of all other
-//! threads. The waker may hold a spinlock, so the woken thread is single-stepped at first, and yields if it
-//! waits in a loop. Those probes have a rate limit, above which the woken thread runs without them.
+//! threads. The waker may hold a spinlock, so it counts as preempted, and the woken thread runs translated.
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::ThreadId;
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::time::GuestTime;
 
-use crate::cpu::Exit;
 use crate::executor::Executor;
-use crate::spin::detect_wait_loop;
-
-/// The probes for a wait loop in one handoff, and the instructions of each.
-const PROBE_COUNT: u32 = 4;
-pub const HANDOFF_PROBE_LENGTH: usize = 128;
-/// The rate limit on the probes of a process, each of which costs about 0.5 ms: their mean interval, and the burst.
-const PROBE_INTERVAL_NANOSECONDS: u64 = 10_000_000;
-const PROBE_BURST_COUNT: u64 = 32;
+use crate::spin::legacy::HandoffProbes;
+use crate::threads::Preemption;
 
 /// A futex need not show that its lock was taken back. So a thread also appears to starve if it only waits again
 /// after this many wake-ups, over this time at least. Each handoff without an effect doubles the count.
@@ -27,7 +19,7 @@ const MIN_IDLE_NANOSECONDS: u64 = 100_000_000;
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// The count that suffices while such handoffs have an effect.
 const STARVED_WAKE_COUNT: u64 = 2;
-/// The bound on the mean interval of those wake-ups. A worker that gets a job in each tick waits again too.
+/// The bound on the mean interval of those wake-ups on machine version 3, where a needless handoff is costly.
 const MAX_WAKE_INTERVAL_NANOSECONDS: u64 = 2_500_000;
 /// The wake-ups that such a handoff covers: that of a condition variable, and that of its mutex.
 const HANDOFF_WAKE_COUNT: u32 = 2;
@@ -71,7 +63,12 @@ impl WakeHistory {
     }
 
     /// Counts a wake-up at `now`, and returns whether the thread needs a handoff for its lack of progress.
-    fn count_wake(&mut self, now: GuestTime, next_attempt_time: &mut GuestTime) -> bool {
+    fn count_wake(
+        &mut self,
+        now: GuestTime,
+        next_attempt_time: &mut GuestTime,
+        version: MachineVersion,
+    ) -> bool {
         if let Some(count) = self.remaining_handoff_count {
             self.remaining_handoff_count = Some(count.saturating_sub(1));
             return count > 0;
@@ -79,7 +76,8 @@ impl WakeHistory {
         let elapsed = now.0.saturating_sub(self.first_wake_time.0);
         let max_elapsed =
             self.idle_wake_count.max(MIN_IDLE_WAKE_COUNT) * MAX_WAKE_INTERVAL_NANOSECONDS;
-        if self.idle_wake_count == 0 || elapsed > max_elapsed {
+        if self.idle_wake_count == 0 || (version == MachineVersion::Third && elapsed > max_elapsed)
+        {
             (self.idle_wake_count, self.first_wake_time) = (1, now);
             return false;
         }
@@ -117,50 +115,12 @@ struct Wake {
 pub struct Handoffs {
     /// The wake-ups of threads that have not run since: at most one for each thread.
     wakes: Vec<Wake>,
-    /// The threads at the front of the run queue that run before their waker, the current one last, with
-    /// their remaining probes.
-    recipients: Vec<(ThreadId, u32)>,
-    /// Whether the probes have ever missed a spin. Every handoff then ends with its probes.
-    has_missed_spin: bool,
     /// The earliest time of a handoff to any thread that only appears to starve, which bounds their cost.
     next_attempt_time: GuestTime,
-    /// The time at which the rate limit allows `PROBE_BURST_COUNT` probes again.
-    probe_refill_time: GuestTime,
-    has_found_wait_loop: bool,
-    /// Whether a handoff has ended in a preemption after that, which costs more than the probes.
-    has_unlimited_probes: bool,
-}
-
-impl Handoffs {
-    pub fn end_current(&mut self) {
-        self.recipients.pop();
-    }
-
-    /// Records that the current thread has spun.
-    pub fn record_spin(&mut self) {
-        self.has_missed_spin |= !self.recipients.is_empty();
-    }
-
-    /// Records that the current thread was preempted.
-    pub fn record_preemption(&mut self) {
-        self.record_spin();
-        self.has_unlimited_probes |= self.has_found_wait_loop && !self.recipients.is_empty();
-    }
-
-    /// Takes a probe of the current handoff if the rate limit allows one at `now`, and returns how many remain.
-    fn take_probe(&mut self, now: GuestTime) -> Option<u32> {
-        let (_, probe_count @ 1..) = self.recipients.last_mut()? else { return None };
-        let refill_time =
-            self.probe_refill_time.0.max(now.0).saturating_add(PROBE_INTERVAL_NANOSECONDS);
-        if refill_time - now.0 <= PROBE_BURST_COUNT * PROBE_INTERVAL_NANOSECONDS {
-            self.probe_refill_time = GuestTime(refill_time);
-        } else if !self.has_unlimited_probes {
-            *probe_count = 0;
-            return None;
-        }
-        *probe_count -= 1;
-        Some(*probe_count)
-    }
+    /// The threads at the front of the run queue that run before their waker, the current one last, with their
+    /// remaining probes on machine version 3.
+    pub recipients: Vec<(ThreadId, u32)>,
+    pub probes: HandoffProbes,
 }
 
 impl Executor<'_> {
@@ -173,8 +133,11 @@ impl Executor<'_> {
         let mut next_attempt_time = threads.handoffs.next_attempt_time;
         let Some(history) = threads.find_thread(id).map(|it| &mut it.wake_history) else { return };
         let was_retaken = history.retaken_address.take() == Some(address);
-        let is_handoff =
-            history.count_wake(self.task.clock.get_time(), &mut next_attempt_time) || was_retaken;
+        let is_handoff = history.count_wake(
+            self.task.clock.get_time(),
+            &mut next_attempt_time,
+            self.task.machine_version,
+        ) || was_retaken;
         if let Ok(value) = self.memory.read_value::<u32>(address) {
             let distance = value.abs_diff(history.expected_value);
             let waker = threads.get_current_id();
@@ -190,8 +153,11 @@ impl Executor<'_> {
         while threads.handoffs.recipients.pop_if(|(id, _)| *id != current_id).is_some() {}
         while let Some(index) = threads.handoffs.wakes.iter().rposition(|wake| wake.is_handoff) {
             let id = threads.handoffs.wakes.remove(index).thread;
+            if self.task.machine_version >= MachineVersion::Fourth {
+                threads.mark_preempted(Preemption::Handoff);
+            }
             threads.move_to_front(id);
-            threads.handoffs.recipients.push((id, PROBE_COUNT));
+            threads.handoffs.recipients.push((id, HandoffProbes::PROBE_COUNT));
         }
         if !threads.handoffs.recipients.is_empty()
             || threads.handoffs.wakes.first().is_some_and(|wake| wake.waker == current_id)
@@ -206,22 +172,5 @@ impl Executor<'_> {
                 thread.wake_history.retaken_address = Some(wake.address);
             }
         }
-    }
-
-    /// Single-steps the current thread if it has received a handoff, and returns whether it must yield. It may be a
-    /// poller, which the caller must not switch out under its lock.
-    pub fn probe_handoff(&mut self) -> Result<bool, Exit> {
-        let now = self.task.clock.get_time();
-        while let Some(probe_count) = self.task.threads.handoffs.take_probe(now) {
-            let is_at_limit = probe_count == 0 && self.task.threads.handoffs.has_missed_spin;
-            self.enter_moved_instruction();
-            let context = &mut self.task.threads.get_current_mut().context;
-            let is_waiting = detect_wait_loop(context, self.memory, HANDOFF_PROBE_LENGTH)?;
-            self.task.threads.handoffs.has_found_wait_loop |= is_waiting;
-            if is_waiting || is_at_limit {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }

@@ -18,12 +18,14 @@ mod process;
 mod run;
 mod sandbox;
 mod signals;
+mod slices;
 mod snapshot;
 mod spin;
 mod start_up;
 mod syscalls;
 mod threads;
 mod timers;
+mod translator;
 mod working_set;
 
 use std::error::Error;
@@ -32,7 +34,7 @@ use understudy_channel::process::{ProcessChannel, Request, Urgency};
 use understudy_protocol::codec::{SequenceDecoder, encode_into};
 use understudy_protocol::log::Record;
 use understudy_protocol::output::{Output, StepStatus};
-use understudy_protocol::recording::REPLAY_ARGUMENT;
+use understudy_protocol::recording::{REPLAY_ARGUMENT, STRESS_ARGUMENT};
 use understudy_protocol::time::GuestTime;
 
 use crate::content::ContentFiles;
@@ -50,6 +52,7 @@ fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
     let needs_agent = status.file_request.is_some()
         || status.exit_status.is_some()
         || status.was_preempted
+        || status.has_unfinished_slices
         || status.wants_clock_sample;
     let is_long =
         status.was_interrupted && status.measurement.cpu_nanoseconds >= LONG_STEP_NANOSECONDS;
@@ -68,6 +71,9 @@ fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
 fn main() -> Result<(), Box<dyn Error>> {
     if std::env::args_os().any(|argument| argument == REPLAY_ARGUMENT) {
         memory::use_replay_allowance();
+    }
+    if std::env::args_os().any(|argument| argument == STRESS_ARGUMENT) {
+        translator::enable_stress_mode();
     }
     sandbox::drop_privileges()?;
     sandbox::bind_to_agent()?;

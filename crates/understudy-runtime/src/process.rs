@@ -25,6 +25,7 @@ use crate::start_up::StartUp;
 use crate::syscalls::Attributes;
 use crate::threads::Scheduler;
 use crate::timers::Timers;
+use crate::translator::Translator;
 
 /// The reason why a record cannot run or a state cannot resume.
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +84,8 @@ pub struct Process {
     /// The measurements of this host, which a snapshot omits.
     #[serde(skip)]
     profiler: Profiler,
+    #[serde(skip)]
+    translator: Translator,
 }
 
 impl Process {
@@ -124,6 +127,7 @@ impl Process {
             content,
             outputs,
             &mut self.profiler,
+            &mut self.translator,
         )
         .run_step(record)?)
     }
@@ -209,8 +213,15 @@ impl Process {
     ) -> usize {
         let Some((kernel, task)) = self.program.as_deref_mut() else { return 0 };
         let mut outputs = Vec::new();
-        let mut guest =
-            Executor::new(None, task, &mut self.memory, content, &mut outputs, &mut self.profiler);
+        let mut guest = Executor::new(
+            None,
+            task,
+            &mut self.memory,
+            content,
+            &mut outputs,
+            &mut self.profiler,
+            &mut self.translator,
+        );
         kernel.read_file(&mut guest, file, offset, buffer)
     }
 }

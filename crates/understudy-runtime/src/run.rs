@@ -12,7 +12,6 @@ use crate::cpu::cpuid::get_host_cpu;
 use crate::cpu::{self, Exit, Fault, Registers, TICK_INTERVAL};
 use crate::executor::Executor;
 use crate::loader::{vdso, vsyscall};
-use crate::lock_handoff::HANDOFF_PROBE_LENGTH;
 use crate::memory::{AddressSpace, Protection};
 use crate::spin::{self, Probe};
 use crate::threads::{Thread, Wait, WaitKind};
@@ -26,6 +25,8 @@ const PROBE_LENGTH_PER_TICK: u64 = 32;
 const PAUSE_PROBE_LENGTH_PER_TICK: u64 = 512;
 /// The least length of the last probe before a preemption, which costs far more.
 const LAST_PROBE_LENGTH: u64 = 16_384;
+/// The bound on a probe at the end of a slice, which delays the tick. A longer cycle just uses up its slices.
+const MAX_SLICE_PROBE_LENGTH: u64 = 512;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
 /// The virtual cost of `rdtsc` or another emulated instruction, which is about the real cost of its trap.
@@ -60,7 +61,7 @@ const MISALIGNED_VSYSCALL_FAULT: Fault = Fault {
 };
 
 /// Why the current thread no longer runs.
-enum Stop {
+pub enum Stop {
     Exited(Exit),
     Spinning(usize),
     /// It appears to wait for the thread that has handed it the CPU.
@@ -69,6 +70,10 @@ enum Stop {
     AwaitingPollers(Vec<ThreadId>),
     /// It has run `MAX_EMULATION_COUNT` emulated instructions.
     Emulating,
+    SliceEnd,
+    /// It polls under a lock.
+    Polling,
+    /// The CPU timer has stopped it, at a point that no other replica reaches.
     Preempted,
     Aborted(String),
 }
@@ -87,6 +92,7 @@ impl Executor<'_> {
             return;
         }
         if let Some(wait) = self.task.threads.get_current_mut().wait.take() {
+            self.task.threads.take_preemption();
             self.task.threads.record_progress();
             return self.resume_wait(wait);
         }
@@ -121,13 +127,14 @@ impl Executor<'_> {
 
         match stop {
             Stop::Exited(exit) => {
-                thread.preemption_count = 0;
+                (thread.preemption_count, thread.slices.slice_count) = (0, 0);
                 thread.trial_schedule.record_syscall();
                 self.task.threads.record_progress();
                 self.handle_exit(exit);
             }
             Stop::Spinning(length) => {
                 thread.spin_length = Some(length);
+                (thread.slices.remaining_count, thread.slices.slice_count) = (None, 0);
                 self.task.clock.add_cost(SPIN_NANOSECONDS);
                 self.task.threads.handoffs.record_spin();
                 self.task.threads.yield_spinning();
@@ -142,7 +149,10 @@ impl Executor<'_> {
                 self.task.threads.record_progress();
                 self.task.threads.yield_current();
             }
+            Stop::SliceEnd => self.end_slice(),
+            Stop::Polling => self.end_polling_slice(),
             Stop::Preempted => {
+                thread.slices.record_timer_preemption();
                 thread.preemption_count += 1;
                 self.was_preempted = true;
                 self.task.threads.handoffs.record_preemption();
@@ -156,60 +166,57 @@ impl Executor<'_> {
         }
     }
 
-    /// Timer ticks differ between replicas, so they change no state unless the thread is stopped.
-    fn run_until_stop(&mut self) -> Stop {
-        let task = &mut *self.task;
-        cpu::set_instruction_traps(task.code.get_required_traps());
-        let (thread, version) = (task.threads.get_current_mut(), task.machine_version);
-        if let Some(length) = thread.spin_length.take() {
-            let probe = match &thread.last_cycle {
-                Some(cycle) if version >= MachineVersion::Third => {
-                    spin::repeat_cycle(&mut thread.context, self.memory, cycle, version)
-                }
-                _ => Some(spin::find_register_cycle(
-                    &mut thread.context,
-                    self.memory,
-                    length,
-                    version,
-                )),
-            };
-            let may_have_written = probe.is_none();
-            let probe = probe.unwrap_or_else(|| {
-                spin::find_spin(
-                    &mut thread.context,
-                    self.memory,
-                    length,
-                    &mut thread.last_cycle,
-                    version,
-                )
-            });
-            if may_have_written {
-                task.threads.record_progress();
+    /// Runs the current thread through the spin of `length` steps at which it has stopped. Returns `None` if it
+    /// has left that.
+    fn repeat_spin(&mut self, length: usize) -> Option<Stop> {
+        let (threads, version) = (&mut self.task.threads, self.task.machine_version);
+        let Thread { context, last_cycle, .. } = threads.get_current_mut();
+        let probe = match last_cycle {
+            Some(cycle) if version >= MachineVersion::Third => {
+                spin::repeat_cycle(context, self.memory, cycle, version)
             }
-            let probe = match probe == Probe::Spinning(length) {
-                true => self.run_due_sweep(length),
-                false => probe,
-            };
-            match probe {
-                Probe::Spinning(new_length) if new_length == length => {
-                    return Stop::Spinning(length);
-                }
-                Probe::Exited(exit) => return Stop::Exited(exit),
-                Probe::Spinning(_) | Probe::Working => self.task.threads.record_progress(),
-            }
-        } else {
-            match self.run_due_trials().and_then(|()| self.probe_handoff()) {
-                Ok(true) => return self.end_handoff(),
-                Ok(false) => {}
-                Err(exit) => return Stop::Exited(exit),
+            _ => Some(spin::find_register_cycle(context, self.memory, length, version)),
+        };
+        let may_have_written = probe.is_none();
+        let mut probe = probe
+            .unwrap_or_else(|| spin::find_spin(context, self.memory, length, last_cycle, version));
+        if may_have_written {
+            threads.record_progress();
+        }
+        if version == MachineVersion::Third && probe == Probe::Spinning(length) {
+            probe = self.run_due_sweep(length);
+        }
+        match probe {
+            Probe::Spinning(new_length) if new_length == length => Some(self.classify_spin(length)),
+            Probe::Exited(exit) => Some(Stop::Exited(exit)),
+            Probe::Spinning(_) | Probe::Working => {
+                self.task.threads.record_progress();
+                None
             }
         }
+    }
 
-        let thread = self.task.threads.get_current_mut();
-        let ids = thread.trial_schedule.take_interrupted_pollers();
-        if !ids.is_empty() {
-            return finish_clock_read(thread, self.memory)
-                .map_or(Stop::AwaitingPollers(ids), Stop::Exited);
+    /// Returns the stop for the cycle of `length` steps in which the current thread was just found.
+    fn classify_spin(&mut self, length: usize) -> Stop {
+        let Thread { last_cycle, slices, .. } = self.task.threads.get_current_mut();
+        match last_cycle.as_mut().is_some_and(|cycle| slices.polling_states.record_cycle(cycle)) {
+            true => Stop::Polling,
+            false => Stop::Spinning(length),
+        }
+    }
+
+    /// Timer ticks differ between replicas, so they change no state unless the thread is stopped.
+    fn run_until_stop(&mut self) -> Stop {
+        cpu::set_instruction_traps(self.task.code.get_required_traps());
+        let is_translated = self.begin_run();
+        let spin_length = self.task.threads.get_current_mut().spin_length.take();
+        if let Some(stop) = spin_length.and_then(|length| self.repeat_spin(length)) {
+            return stop;
+        }
+        if self.task.machine_version == MachineVersion::Third
+            && let Some(stop) = self.run_trials_and_probes(spin_length.is_some())
+        {
+            return stop;
         }
 
         let mut moved_address = self.find_moved_address();
@@ -219,11 +226,16 @@ impl Executor<'_> {
             if let Err(reason) = check_resident_memory(self.memory) {
                 return Stop::Aborted(reason);
             }
-            let context = &mut self.task.threads.get_current_mut().context;
-            let resume_address = moved_address.take().unwrap_or(context.registers.rip);
-            let stop = match cpu::run_guest(context, self.memory, resume_address) {
-                Exit::Tick => self.handle_tick(&mut run_time),
-                exit => Some(Stop::Exited(exit)),
+            let Thread { context, slices, .. } = self.task.threads.get_current_mut();
+            let address = moved_address.take().unwrap_or(context.registers.rip);
+            let exit = match slices.remaining_count.as_mut().filter(|_| is_translated) {
+                Some(count) => self.translator.run_slice(context, self.memory, address, count),
+                None => Some(self.translator.run_unsliced(context, self.memory, address)),
+            };
+            let stop = match exit {
+                None => self.handle_exhausted_count(),
+                Some(Exit::Tick) => self.handle_tick(&mut run_time, is_translated),
+                Some(exit) => Some(Stop::Exited(exit)),
             };
             match stop {
                 None => {}
@@ -240,30 +252,6 @@ impl Executor<'_> {
         }
     }
 
-    fn end_handoff(&mut self) -> Stop {
-        self.task.threads.record_progress();
-        let Thread { context, last_cycle, .. } = self.task.threads.get_current_mut();
-        let version = self.task.machine_version;
-        let stop = match spin::find_spin(
-            context,
-            self.memory,
-            HANDOFF_PROBE_LENGTH,
-            last_cycle,
-            version,
-        ) {
-            Probe::Spinning(length) => Stop::Spinning(length),
-            Probe::Exited(exit) => return Stop::Exited(exit),
-            Probe::Working => {
-                match finish_clock_read(self.task.threads.get_current_mut(), self.memory) {
-                    Some(exit) => return Stop::Exited(exit),
-                    None => Stop::EndingHandoff,
-                }
-            }
-        };
-        self.task.threads.handoffs.end_current();
-        stop
-    }
-
     /// Returns where the instruction of the current thread is, if a patch has moved it.
     fn find_moved_address(&self) -> Option<u64> {
         self.task.code.find_moved_instruction(self.task.threads.get_current().context.registers.rip)
@@ -277,27 +265,35 @@ impl Executor<'_> {
     }
 
     /// Returns whether no other thread and no timer can need a turn.
-    fn is_thread_alone(&self) -> bool {
+    pub fn is_thread_alone(&self) -> bool {
         self.task.threads.get_thread_count() == 1 && !self.task.timers.has_armed_timer()
     }
 
+    /// Returns why the match must end, if a thread has run for `seconds` of CPU time without a syscall.
+    pub fn check_hang_timeout(&self, seconds: u64) -> Result<(), String> {
+        match self.task.hang_timeout_seconds {
+            timeout if seconds < timeout.into() => Ok(()),
+            timeout => {
+                Err(format!("the program hung: a thread used {timeout} s of CPU without a syscall"))
+            }
+        }
+    }
+
     /// Returns `None` if the current thread runs on.
-    fn handle_tick(&mut self, run_time: &mut RunTime) -> Option<Stop> {
+    fn handle_tick(&mut self, run_time: &mut RunTime, is_translated: bool) -> Option<Stop> {
         if understudy_channel::process::is_abort_requested() {
             return Some(Stop::Aborted("the match ended during this step".into()));
         }
         // The time before the first tick may have been spent elsewhere.
         let tick_count =
             cpu::get_tick_count() - *run_time.first_tick.get_or_insert(cpu::get_tick_count());
-        let is_alone = self.is_thread_alone();
-        let thread = self.task.threads.get_current_mut();
-        let timeout = self.task.hang_timeout_seconds;
-        if tick_count / TICKS_PER_SECOND + u64::from(thread.preemption_count) >= timeout.into() {
-            return Some(Stop::Aborted(format!(
-                "the program hung: a thread used {timeout} s of CPU without a syscall"
-            )));
+        let preempted_seconds = u64::from(self.task.threads.get_current().preemption_count);
+        if let Err(reason) =
+            self.check_hang_timeout(tick_count / TICKS_PER_SECOND + preempted_seconds)
+        {
+            return Some(Stop::Aborted(reason));
         }
-        if is_alone {
+        if is_translated || self.is_thread_alone() {
             return None;
         }
         if tick_count >= TICKS_PER_SECOND {
@@ -307,24 +303,59 @@ impl Executor<'_> {
             return None;
         }
         run_time.next_probe_tick_count = 2 * tick_count;
-        let max_length = match self.task.machine_version >= MachineVersion::Third {
+        let thread = self.task.threads.get_current();
+        self.probe_spin(match self.task.machine_version >= MachineVersion::Third {
             true => select_probe_length(thread, self.memory, tick_count),
             false => tick_count * PROBE_LENGTH_PER_TICK,
-        } as usize;
-        match spin::find_spin(
-            &mut thread.context,
-            self.memory,
-            max_length,
-            &mut thread.last_cycle,
-            self.task.machine_version,
-        ) {
+        })
+    }
+
+    /// Returns `None` if the current thread runs on, since only a short slice has ended.
+    fn handle_exhausted_count(&mut self) -> Option<Stop> {
+        let thread = self.task.threads.get_current();
+        let registers = &thread.context.registers;
+        self.has_slice_ended = !thread.slices.is_short;
+        if thread.slices.polling_states.contains_state(registers) {
+            return Some(Stop::Polling);
+        }
+        if thread.slices.is_short {
+            self.begin_slice(None);
+            return None;
+        }
+        // Most runs that are a little longer than a slice need no probe.
+        let slice_count = thread.slices.slice_count;
+        let may_spin =
+            thread.last_cycle.is_some() || spin::is_near_pause(&thread.context, self.memory);
+        if !(slice_count.is_power_of_two() || slice_count == 0 && may_spin) {
+            return Some(Stop::SliceEnd);
+        }
+        let max_length =
+            select_probe_length(thread, self.memory, slice_count.clamp(1, TICKS_PER_SECOND));
+        let stop = self.probe_spin(max_length.min(MAX_SLICE_PROBE_LENGTH));
+        stop.or_else(|| self.leave_clock_read().map(Stop::Exited)).or(Some(Stop::SliceEnd))
+    }
+
+    /// Single-steps the current thread to find a spin of at most `max_length` instructions.
+    fn probe_spin(&mut self, max_length: u64) -> Option<Stop> {
+        let Thread { context, last_cycle, .. } = self.task.threads.get_current_mut();
+        let version = self.task.machine_version;
+        match spin::find_spin(context, self.memory, max_length as usize, last_cycle, version) {
             Probe::Spinning(length) => {
                 self.task.threads.record_progress();
-                Some(Stop::Spinning(length))
+                Some(self.classify_spin(length))
             }
             Probe::Exited(exit) => Some(Stop::Exited(exit)),
             Probe::Working => None,
         }
+    }
+
+    /// Steps the current thread out of the vDSO, so that it can be switched out.
+    pub fn leave_clock_read(&mut self) -> Option<Exit> {
+        let (context, mut exit) = (&mut self.task.threads.get_current_mut().context, None);
+        while exit.is_none() && vdso::contains_address(context.registers.rip) {
+            exit = cpu::step_guest(context, self.memory);
+        }
+        exit
     }
 
     /// Handles `fault` if it only stands for an instruction that reads no clock, and returns whether it
@@ -455,15 +486,6 @@ impl Executor<'_> {
         };
         Fault { signal, code, error_code: fault.error_code & PAGE_FAULT_ERROR_BITS, ..fault }
     }
-}
-
-/// Steps `thread` out of the vDSO, so that it can be switched out.
-fn finish_clock_read(thread: &mut Thread, memory: &mut AddressSpace) -> Option<Exit> {
-    let mut exit = None;
-    while exit.is_none() && vdso::contains_address(thread.context.registers.rip) {
-        exit = cpu::step_guest(&mut thread.context, memory);
-    }
-    exit
 }
 
 /// Returns the longest cycle to look for in a `thread` that has run for `tick_count` ticks.

@@ -4,10 +4,9 @@
 //! memory repeat with some period, the thread loops forever, so every replica finds the same cycle
 //! and can step to the same point of it. The switch to another thread then needs no log record.
 
-mod locks;
-mod trials;
+pub mod legacy;
+mod polling;
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -15,7 +14,9 @@ use twox_hash::XxHash3_64;
 use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
-pub use self::trials::TrialSchedule;
+use self::legacy::locks;
+use self::polling::ChangedBytes;
+pub use self::polling::PollingStates;
 use crate::cpu::{Context, Exit, Fault, Registers, skip_iterations, step_guest};
 use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
 
@@ -35,6 +36,9 @@ pub struct Cycle {
     trace_hash: u64,
     /// The pages that it writes, ascending.
     written_pages: Vec<u64>,
+    /// From machine version 4: whether it polls under a lock, and its states until [`PollingStates`] takes them.
+    has_shared_byte: bool,
+    state_hashes: Vec<u64>,
     phases: Option<Box<locks::Phases>>,
 }
 
@@ -142,48 +146,6 @@ pub fn find_register_cycle(
     Probe::Working
 }
 
-/// Runs `context` for `step_count` instructions, and returns whether it appears to wait, even if it counts its
-/// attempts: it stays in a loop that has a `pause`, or whose conditions and vector registers are constant.
-pub fn detect_wait_loop(
-    context: &mut Context,
-    memory: &mut AddressSpace,
-    step_count: usize,
-) -> Result<bool, Exit> {
-    let mut latest_flags = BTreeMap::new();
-    let (mut has_pause, mut has_constant_conditions) = (false, true);
-    // A floating-point comparison sets the same flags in each iteration of a counted loop.
-    let read_vectors = |context: &mut Context| {
-        context.extended_state.clear_last_instruction();
-        context.extended_state.to_bytes()
-    };
-    let mut midpoint_vectors = None;
-    for step_index in 0..step_count {
-        if step_index == step_count / 2 {
-            midpoint_vectors = Some(read_vectors(context));
-        }
-        let Registers { rip, rflags, .. } = context.registers;
-        if let Some(previous_flags) = latest_flags.insert(rip, rflags) {
-            match memory.read_value::<[u8; 2]>(rip) {
-                Ok(PAUSE_ENCODING) => has_pause = true,
-                // A conditional branch.
-                Ok([0x70..=0x7f, _] | [0x0f, 0x80..=0x8f]) => {
-                    has_constant_conditions &= rflags == previous_flags;
-                }
-                _ => {}
-            }
-        }
-        if let Some(exit) = step_guest(context, memory) {
-            return Err(exit);
-        }
-        // A step runs one iteration of a `rep` instruction.
-        has_constant_conditions &= context.registers.rip != rip;
-    }
-    has_constant_conditions &= midpoint_vectors == Some(read_vectors(context));
-    let is_in_loop =
-        2 * latest_flags.len() <= step_count && latest_flags.contains_key(&context.registers.rip);
-    Ok(is_in_loop && (has_pause || has_constant_conditions))
-}
-
 /// Looks for a cycle of at most `max_length` instructions that changes no state, and stores it in `cycle`.
 pub fn find_spin(
     context: &mut Context,
@@ -199,15 +161,17 @@ pub fn find_spin(
     let (start, start_vectors) = (context.registers, context.extended_state.to_bytes());
     let mut watch = WriteWatch::new(memory);
     let mut states = Vec::with_capacity(length);
-    let mut trace = locks::ChangeTrace::default();
+    let (mut trace, mut changes) = (locks::ChangeTrace::default(), ChangedBytes::default());
     for step_index in 0..length {
         let rip = context.registers.rip;
         if let Some(exit) = watch.step_thread(context, version) {
             return Probe::Exited(exit);
         }
         states.push(context.registers);
-        if version >= MachineVersion::Third {
-            trace.record_step(&watch, step_index, rip);
+        match version {
+            MachineVersion::First | MachineVersion::Second => {}
+            MachineVersion::Third => trace.record_step(&watch, step_index, rip),
+            _ => changes.record_step(&watch, rip),
         }
     }
     if context.registers != start
@@ -244,6 +208,10 @@ pub fn find_spin(
         instruction_addresses: first..=last,
         trace_hash,
         written_pages,
+        has_shared_byte: changes.has_shared_byte(&states),
+        state_hashes: (states.iter().filter(|_| version >= MachineVersion::Fourth))
+            .map(|state| extend_trace_hash(0, state))
+            .collect(),
         phases,
     });
     Probe::Spinning(length)

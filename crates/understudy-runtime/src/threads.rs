@@ -6,10 +6,12 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 use understudy_kernel::identity::PROCESS_ID;
 use understudy_kernel::{IdTable, ThreadId};
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
+use zerocopy::IntoBytes;
 
 use crate::busy_wait::BusyWait;
 use crate::clock::Deadline;
@@ -17,7 +19,9 @@ use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
 use crate::lock_handoff::{Handoffs, WakeHistory};
 use crate::signals::ThreadSignals;
-use crate::spin::{Cycle, TrialSchedule};
+use crate::slices::ThreadSlices;
+use crate::spin::Cycle;
+use crate::spin::legacy::TrialSchedule;
 
 /// The bound on live threads. Beyond it `clone` returns `EAGAIN`.
 pub const MAX_THREAD_COUNT: usize = 4_096;
@@ -27,6 +31,19 @@ const THREAD_ID_END: ThreadId = 1 << 22;
 
 /// The syscalls after which a thread that does not block lets the others run.
 const SLICE_SYSCALL_COUNT: u32 = 1_024;
+
+/// The runs of other threads after which a thread that has used up its slice gets the next one.
+const MAX_OVERTAKE_COUNT: u32 = 64;
+
+/// Why a runnable thread was switched out although it may hold a spinlock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Preemption {
+    SliceEnd,
+    /// It polls under a lock, and has had a short slice.
+    Polling,
+    /// A thread that it has woken runs first.
+    Handoff,
+}
 
 /// What an unfinished syscall waits for. Until it finishes, `rax` still holds its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +91,8 @@ pub struct Thread {
     pub trial_schedule: TrialSchedule,
     /// The preemptions since the last syscall.
     pub preemption_count: u32,
+    pub slices: ThreadSlices,
+    preemption: Option<Preemption>,
     pub clear_child_tid: u64,
     pub robust_list: u64,
     pub name: [u8; 16],
@@ -81,6 +100,8 @@ pub struct Thread {
     pub nice_value: i32,
     pub wake_history: WakeHistory,
     is_runnable: bool,
+    /// Whether it has not yielded since it was woken.
+    is_woken: bool,
     /// The key of the thread in `Scheduler::wake_times`.
     wake_time: Option<GuestTime>,
 }
@@ -108,6 +129,13 @@ pub struct Scheduler {
     spinning_count: usize,
     has_found_spin: bool,
     pub handoffs: Handoffs,
+    /// The thread that has last sent an update to a player.
+    pub tick_thread: Option<ThreadId>,
+    /// The threads with a [`Preemption`].
+    preempted_count: usize,
+    overtake_count: u32,
+    /// A hash of the registers at the end of every slice, so that equal snapshots imply equal slices.
+    slice_end_hash: u64,
 }
 
 impl Scheduler {
@@ -124,6 +152,9 @@ impl Scheduler {
         signals: ThreadSignals,
         name: [u8; 16],
     ) -> &mut Thread {
+        if self.get_thread_count() == 1 {
+            self.get_current_mut().slices.restart_translation();
+        }
         loop {
             self.last_id = ((self.last_id + 1) % THREAD_ID_END).max(PROCESS_ID + 1);
             if self.threads.get(self.last_id).is_none() {
@@ -139,6 +170,7 @@ impl Scheduler {
         signals: ThreadSignals,
         name: [u8; 16],
     ) -> &mut Thread {
+        let is_first = self.get_thread_count() == 0;
         self.run_queue.push_back(id);
         self.threads.get_or_insert_with(id, || {
             Box::new(Thread {
@@ -153,12 +185,15 @@ impl Scheduler {
                 last_cycle: None,
                 trial_schedule: TrialSchedule::default(),
                 preemption_count: 0,
+                slices: ThreadSlices::new(is_first),
+                preemption: None,
                 clear_child_tid: 0,
                 robust_list: 0,
                 name,
                 nice_value: 0,
                 wake_history: WakeHistory::default(),
                 is_runnable: true,
+                is_woken: false,
                 wake_time: None,
             })
         })
@@ -240,8 +275,65 @@ impl Scheduler {
 
     /// Moves the current thread behind the other runnable threads.
     pub fn yield_current(&mut self) {
+        self.get_current_mut().is_woken = false;
         self.slice_syscall_count = 0;
         self.run_queue.rotate_left(1);
+    }
+
+    pub fn is_tick_thread(&self, id: ThreadId) -> bool {
+        self.tick_thread == Some(id)
+    }
+
+    pub fn has_preempted_thread(&self) -> bool {
+        self.preempted_count > 0
+    }
+
+    /// Marks the current thread as switched out for `preemption`, until it runs again.
+    pub fn mark_preempted(&mut self, preemption: Preemption) {
+        let previous = self.get_current_mut().preemption.replace(preemption);
+        self.preempted_count += usize::from(previous.is_none());
+    }
+
+    /// Switches away from the current thread, whose slice is over.
+    pub fn preempt_current(&mut self, preemption: Preemption) {
+        self.mark_preempted(preemption);
+        let thread = self.get_current_mut();
+        let registers = thread.context.registers;
+        thread.slices.remaining_count = None;
+        self.slice_end_hash =
+            XxHash3_64::oneshot_with_seed(self.slice_end_hash, registers.as_bytes());
+        self.overtake_count = 0;
+        self.record_progress();
+        self.yield_current();
+    }
+
+    /// Removes the mark of the current thread, which is about to run.
+    #[inline]
+    pub fn take_preemption(&mut self) -> Option<Preemption> {
+        let preemption =
+            self.has_preempted_thread().then(|| self.get_current_mut().preemption.take());
+        preemption.flatten().inspect(|_| self.preempted_count -= 1)
+    }
+
+    /// Lets a thread that has been woken run before those that have used up a slice. Returns whether the
+    /// current thread is one of the latter.
+    #[inline]
+    pub fn select_thread(&mut self) -> bool {
+        let has_used_slice = |thread: &Thread| thread.preemption == Some(Preemption::SliceEnd);
+        if !self.has_preempted_thread() || !has_used_slice(self.get_current()) {
+            return false;
+        }
+        let woken_thread = self.iterate_runnable_threads().find(|thread| thread.is_woken);
+        let woken_id = woken_thread.map(|thread| thread.id);
+        if self.run_queue.len() > 1 {
+            self.get_current_mut().slices.record_long_run();
+        }
+        let woken_id = woken_id.filter(|_| self.overtake_count < MAX_OVERTAKE_COUNT);
+        if let Some(id) = woken_id {
+            self.overtake_count += 1;
+            self.move_to_front(id);
+        }
+        woken_id.is_none()
     }
 
     /// Makes the thread `id` the current thread, if it is runnable. The others keep their order.
@@ -283,7 +375,7 @@ impl Scheduler {
         let Some(thread) = self.threads.get_mut(id).filter(|thread| !thread.is_runnable) else {
             return;
         };
-        thread.is_runnable = true;
+        (thread.is_runnable, thread.is_woken) = (true, true);
         if let Some(time) = thread.wake_time.take() {
             self.wake_times.remove(self.find_wake_time_index((time, id)));
         }

@@ -100,9 +100,14 @@ fn a_busy_wait_ends_within_a_tenth_of_a_millisecond_of_its_deadline() {
 }
 
 #[test]
-fn a_spin_that_changes_memory_is_preempted_and_reported() {
+fn a_spin_that_changes_memory_gets_time_slices_that_replay() {
+    run_repeatably("counting_spin", &[], 1);
+}
+
+#[test]
+fn a_native_spin_that_changes_memory_is_preempted_and_reported() {
     let directory = tempfile::tempdir().unwrap();
-    let program = compile_program(directory.path(), "counting_spin", &[]);
+    let program = compile_program(directory.path(), "counting_spin", &["native"]);
     let (status, runner) = run_program(&program, RunnerOptions::default());
     assert_eq!((status, runner.get_transcript().preemption_count), (ExitStatus::Exited(0), 1));
 }
@@ -111,7 +116,7 @@ fn a_spin_that_changes_memory_is_preempted_and_reported() {
 #[should_panic(expected = "R15")]
 fn a_recording_replays_beyond_a_preemption() {
     let directory = tempfile::tempdir().unwrap();
-    let program = compile_program(directory.path(), "counting_spin", &[]);
+    let program = compile_program(directory.path(), "counting_spin", &["native"]);
     let (_, runner) = run_program(&program, RunnerOptions::default());
     let host = LocalHost::new().unwrap();
     let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new()).unwrap();
@@ -127,7 +132,7 @@ fn a_recording_replays_beyond_a_preemption() {
 #[test]
 fn a_replay_knows_of_a_preemption_that_only_the_recorded_run_had() {
     let directory = tempfile::tempdir().unwrap();
-    let program = compile_program(directory.path(), "counting_spin", &[]);
+    let program = compile_program(directory.path(), "counting_spin", &["native"]);
     let (_, runner) = run_program(&program, RunnerOptions::default());
     let mut reader = RecordingReader::new(runner.get_recording()).unwrap();
     let digests = std::iter::from_fn(|| reader.read_entry().unwrap().map(|entry| entry.digest));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit};
 use understudy_channel::agent::create_channel;
-use understudy_protocol::recording::REPLAY_ARGUMENT;
+use understudy_protocol::recording::{REPLAY_ARGUMENT, STRESS_ARGUMENT};
 
 use crate::content_access::{ContentAccess, ContentPolicy};
 use crate::scheduling::lower_priority;
@@ -69,6 +69,12 @@ impl Launcher {
     /// Starts a process for a recording, which the memory limit does not end before the recorded run ended.
     pub fn spawn_replay_process(&self) -> io::Result<MatchProcess> {
         self.spawn_with_arguments(self.runtimes.get_embedded_runtime().clone(), &[REPLAY_ARGUMENT])
+    }
+
+    /// Like [`Self::spawn_replay_process`], but it translates every thread and flushes its code cache at random.
+    pub fn spawn_stressed_process(&self) -> io::Result<MatchProcess> {
+        let runtime = self.runtimes.get_embedded_runtime().clone();
+        self.spawn_with_arguments(runtime, &[REPLAY_ARGUMENT, STRESS_ARGUMENT])
     }
 
     fn spawn_with_arguments(

@@ -33,8 +33,16 @@ fn run_understudy(directory: &TempDir, arguments: &str) -> Outcome {
 /// Returns a directory with the executable `server`, whose `main` function has `body`.
 fn compile_server(body: &str) -> TempDir {
     let directory = TempDir::new().unwrap();
-    let headers =
-        ["immintrin", "netinet/in", "pthread", "stdio", "sys/random", "sys/syscall", "unistd"];
+    let headers = [
+        "immintrin",
+        "netinet/in",
+        "pthread",
+        "signal",
+        "stdio",
+        "sys/random",
+        "sys/syscall",
+        "unistd",
+    ];
     let includes = headers.map(|name| format!("#include <{name}.h>\n")).concat();
     let source = directory.path().join("server.c");
     fs::write(&source, format!("{includes}int main(void) {{ {body} }}")).unwrap();
@@ -66,17 +74,19 @@ const ASSIGN_PORT: &str = r#"
     bind(session, (void *)&address, sizeof address);
     getsockname(session, (void *)&address, &(socklen_t){sizeof address});"#;
 
-/// Runs 7 * 10^8 cycles of dependent multiplications, which is over 100 ms on any CPU.
+/// Runs 7 * 10^8 cycles of dependent multiplications, which is over 100 ms on any CPU, in too few branches for a time slice.
 const COMPUTE: &str = r#"
-    for (register long index = 0, state = 1; index < 2400000; index++)
-        __asm__ volatile(".rept 100\nimul %0, %0\n.endr" : "+r"(state));"#;
+    for (register long index = 0, state = 1; index < 120000; index++)
+        __asm__ volatile(".rept 2000\nimul %0, %0\n.endr" : "+r"(state));"#;
 
-/// Counts until another thread ends, so its output depends on where it is preempted.
+/// Counts until a timer fires. A single thread has no time slices, so its output depends on where it is preempted.
 const PREEMPTED_SERVER: &str = r#"
+    static volatile int is_stopped;
+    void stop_counting(int signal_number) { is_stopped = signal_number; }
     long count = 0;
-    pthread_t thread;
-    pthread_create(&thread, NULL, (void *)usleep, (void *)10000);
-    while (pthread_tryjoin_np(thread, NULL) != 0) count++;
+    signal(SIGALRM, stop_counting);
+    ualarm(10000, 0);
+    while (!is_stopped) count++;
     sleep(1);
     printf("%ld\n", count);"#;
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, MachineVersion, RecordWriter};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
@@ -223,9 +224,7 @@ impl Replica {
             if !metadata.unopened_ports.is_empty() {
                 writer.write_event(&Event::StartUp);
             }
-            if let Some(update) = metadata.status.measurement.cost_update.take() {
-                writer.write_event(&Event::CostUpdate(update));
-            }
+            metadata.status.measurement.take_events().for_each(|event| writer.write_event(&event));
             if !is_signal_deferred {
                 sequencer.signals.write_next_signal(&metadata.signals, &mut writer);
             }
@@ -245,7 +244,9 @@ impl Replica {
         // Log ahead: if the step is likely to have output, the backup runs it at the same time. A digest
         // would otherwise reach it with the next tick, and delay that.
         if let Some(backup) = self.role.get_backup_progress_mut()
-            && (sequencer.is_output_likely(trigger) || trigger == Trigger::MemoryDigest)
+            && (sequencer.is_output_likely(trigger)
+                || trigger == Trigger::MemoryDigest
+                || metadata.status.has_unfinished_slices)
         {
             backup.request_flush();
         }
@@ -376,6 +377,15 @@ impl Replica {
         if sequencer.start_seed.is_some()
             || (sequencer.signals.has_undelivered_signal(&metadata.signals) && !is_signal_deferred)
             || metadata.status.wants_clock_sample
+        {
+            return Some(Trigger::Other);
+        }
+        // The next tick commits only after the backup has run every slice before it.
+        let backup = self.role.get_backup_progress();
+        if metadata.status.has_unfinished_slices
+            && backup.is_none_or(|it| {
+                it.get_executed_step().map(Step::get_next) >= Some(metadata.status.step)
+            })
         {
             return Some(Trigger::Other);
         }

@@ -243,3 +243,37 @@ fn a_thread_that_wakes_a_worker_keeps_running_while_it_holds_a_spinlock() {
 fn a_polled_lock_with_a_condition_variable_is_free_for_other_threads() {
     run_measured(&Guest::build_command("polled_lock.c condition 1"));
 }
+
+/// Checks what `parallel_loop.c` with `arguments` measures after its first third, against the CPU time of those ticks.
+fn check_parallel_loop(arguments: &str, tick_count: usize) {
+    let guest = Guest::build_command(&format!("parallel_loop.c {arguments} {tick_count}"));
+    let options = RunnerOptions { measures_computation: true, ..RunnerOptions::default() };
+    let mut runner = LocalRunner::new(guest.program.clone(), options).unwrap();
+    let (mut cpu_time, mut start_length) = (Duration::ZERO, None);
+    while runner.get_transcript().status.exit_status.is_none() {
+        runner.run_step().unwrap();
+        let stdout = &runner.get_transcript().stdout;
+        if start_length.is_some() {
+            cpu_time += runner.get_step_cpu_time();
+        } else if stdout.split(|&byte| byte == b'\n').count() > tick_count / 3 {
+            start_length = Some(stdout.len());
+        }
+    }
+    let text = String::from_utf8_lossy(&runner.get_transcript().stdout[start_length.unwrap()..]);
+    let measured = Duration::from_micros(text.lines().map(|it| it.parse::<u64>().unwrap()).sum());
+    let ratio = measured.div_duration_f64(cpu_time);
+    assert!((0.75..1.25).contains(&ratio), "{arguments}: measured {measured:?} of {cpu_time:?}");
+}
+
+#[test]
+fn a_tick_measures_a_parallel_loop_that_overloads_it() {
+    check_parallel_loop("1 60000000", 9);
+    check_parallel_loop("4 60000000", 9);
+}
+
+#[test]
+fn a_tick_measures_a_parallel_loop_that_fits_in_one_slice() {
+    check_parallel_loop("1 5000000", 60);
+    check_parallel_loop("4 5000000", 60);
+    check_parallel_loop("16 5000000", 60);
+}

@@ -77,7 +77,8 @@ impl Guest {
 }
 
 /// Runs the log of `runner` again, with a restore in a fresh process after each `restore_interval`
-/// steps. Checks the outputs and the memory digest of every step, and the whole final state.
+/// steps. After every second restore all code is translated, with random flushes of the code cache.
+/// Checks the outputs and the memory digest of every step, and the whole final state.
 pub fn check_replay(runner: &LocalRunner, restore_interval: u64) {
     let transcript = runner.get_transcript();
     assert_eq!(transcript.preemption_count, 0);
@@ -89,8 +90,10 @@ pub fn check_replay(runner: &LocalRunner, restore_interval: u64) {
             let expected = expected_digests.next();
             assert_eq!(status.memory_digest, expected, "memory differs at step {}", status.step);
         }
-        if status.step.0.is_multiple_of(restore_interval) {
-            replayer.restore_in_fresh_process().unwrap();
+        match (status.step.0 % restore_interval, status.step.0 / restore_interval % 2) {
+            (0, 0) => drop(replayer.restore_in_fresh_process().unwrap()),
+            (0, _) => drop(replayer.restore_in_stressed_process().unwrap()),
+            _ => {}
         }
     }
     let is_equal = read_snapshot(replayer.get_process()) == read_snapshot(runner.get_process());

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::program::ExitStatus::Exited;
-use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
+use understudy_supervisor::runner::RunnerOptions;
 
 use crate::harness::{Guest, check_replay};
 
@@ -12,11 +13,18 @@ const TRY_LOCKS: &str = "exchange inverted tested bit inverted_bit permits entri
 const BLOCKING_LOCKS: &str = "mutex semaphore rwlock condition";
 const SPINNING_POLLERS: [&str; 4] = ["plain", "delay", "reference", "nested"];
 
+const RESTORE_COUNT: u64 = 4;
+
 fn check_lock(guest: &Guest) {
+    check_lock_on_machine(guest, MachineVersion::CURRENT);
+}
+
+fn check_lock_on_machine(guest: &Guest, version: MachineVersion) {
     println!("{:?}", guest.program.arguments);
-    let runner = guest.run_to_exit(RunnerOptions::default());
+    let options = RunnerOptions { machine_version: Some(version), ..RunnerOptions::default() };
+    let runner = guest.run_to_exit(options);
     assert_eq!(runner.get_transcript().status.exit_status, Some(Exited(0)));
-    check_replay(&runner, 16);
+    check_replay(&runner, runner.get_transcript().status.step.0.div_ceil(RESTORE_COUNT));
 }
 
 /// Runs `lock_matrix.cpp` with each of `locks`. `seed` selects the optimization and the pollers of each run.
@@ -57,7 +65,7 @@ define_matrix_tests! {
 }
 
 #[test]
-fn trials_correct_a_default_phase_that_holds_the_lock() {
+fn every_waiter_gets_a_lock_whose_free_value_is_ambiguous() {
     let mut guest = Guest::build_command("lock_matrix.cpp -O0");
     for waiter in ["spin", "yield", "clock", "sleep"] {
         guest.program.arguments = ["negative", waiter, "plain", "1"].map(String::from).into();
@@ -66,13 +74,8 @@ fn trials_correct_a_default_phase_that_holds_the_lock() {
 }
 
 #[test]
-#[should_panic(expected = "ZT1")]
 fn a_counting_waiter_of_an_ambiguous_lock_is_not_preempted() {
-    let guest = Guest::build_command("lock_matrix.cpp -O0 negative count plain 1");
-    let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
-    // The number of preemptions varies, so the program need not exit in this time.
-    let _ = runner.run_to_exit(Duration::from_secs(1));
-    assert_eq!(runner.get_transcript().preemption_count, 0, "ZT1");
+    check_lock(&Guest::build_command("lock_matrix.cpp -O0 negative count plain 1"));
 }
 
 #[test]
@@ -81,7 +84,6 @@ fn a_handoff_under_a_spinlock_causes_no_preemption() {
 }
 
 #[test]
-#[should_panic(expected = "Exited(1)")]
 fn a_lock_with_a_condition_variable_and_a_slow_owner_is_available() {
     Guest::build_command("lock_matrix.cpp condition spin long_sleep 1").run_repeatably(&Exited(0));
 }
@@ -93,12 +95,12 @@ fn a_counting_writer_gets_a_lock_whose_readers_count_up_or_down() {
 }
 
 #[test]
-fn a_reader_that_leaves_its_cycle_in_a_trial_stops_outside_its_lock() {
+fn a_counting_writer_gets_a_lock_of_two_polling_readers() {
     check_lock(&Guest::build_command("lock_matrix.cpp try_rwlock count plain 2"));
 }
 
 #[test]
-fn a_poller_that_finds_a_job_in_a_trial_causes_no_preemption() {
+fn a_poller_that_finds_a_job_under_a_spinlock_causes_no_preemption() {
     check_lock(&Guest::build_command("job_under_spinlock.c"));
 }
 
@@ -107,35 +109,46 @@ fn frequent_handoffs_are_not_all_single_stepped() {
     check_lock(&Guest::build_command("frequent_handoffs.c"));
 }
 
-/// Returns the preemptions in the first 2 s of the guest `command`.
-fn count_preemptions(command: &str) -> u64 {
+#[test]
+fn the_trials_and_probes_of_the_third_machine_still_replay() {
+    for command in [
+        "lock_matrix.cpp -O0 negative spin plain 1",
+        "lock_matrix.cpp try_rwlock count plain 2",
+        "job_under_spinlock.c",
+        "helping_waker.c",
+    ] {
+        check_lock_on_machine(&Guest::build_command(command), MachineVersion::Third);
+    }
+}
+
+/// Checks that the guest `command`, whose sleeps take `sleep_time`, has no preemption and loses little time.
+fn check_tick_rate(command: &str, sleep_time: Duration) {
+    let options = RunnerOptions { measures_computation: true, ..RunnerOptions::default() };
     let guest = Guest::build_command(command);
-    let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
-    // The program need not exit in this time.
-    let _ = runner.run_to_exit(Duration::from_secs(2));
-    runner.get_transcript().preemption_count
+    let runner = guest.run_to_exit(options);
+    assert_eq!(runner.get_transcript().status.exit_status, Some(Exited(0)));
+    let elapsed = runner.get_elapsed_time();
+    assert!(elapsed < sleep_time + Duration::from_millis(800), "{command} took {elapsed:?}");
+    check_replay(&runner, runner.get_transcript().status.step.0.div_ceil(RESTORE_COUNT));
 }
 
 #[test]
 fn a_handoff_does_not_end_in_a_floating_point_loop() {
-    assert_eq!(count_preemptions("counting_spinlock.c integrate"), 0);
+    check_tick_rate("counting_spinlock.c integrate", Duration::from_millis(200));
 }
 
 #[test]
-#[should_panic(expected = "QT3")]
-fn a_worker_that_spins_after_the_probes_of_a_handoff_is_not_preempted() {
-    assert_eq!(count_preemptions("counting_spinlock.c late"), 0, "QT3");
+fn a_worker_that_spins_late_in_a_handoff_is_not_preempted() {
+    check_tick_rate("counting_spinlock.c late", Duration::from_millis(200));
 }
 
 #[test]
-#[should_panic(expected = "QT4")]
-fn a_trial_does_not_switch_a_thread_out_under_its_spinlock() {
-    assert_eq!(count_preemptions("counting_spinlock.c nested"), 0, "QT4");
+fn a_poller_whose_job_needs_a_counting_spinlock_is_not_preempted() {
+    check_tick_rate("counting_spinlock.c nested", Duration::from_millis(3_333));
 }
 
 #[test]
-#[should_panic(expected = "QZ2")]
-fn a_worker_that_spins_in_a_handoff_without_probes_is_not_preempted() {
-    assert_eq!(count_preemptions("exhausted_probes.c 0"), 0, "the control is preempted");
-    assert_eq!(count_preemptions("exhausted_probes.c 8"), 0, "QZ2");
+fn a_worker_that_spins_beside_a_contended_mutex_is_not_preempted() {
+    check_tick_rate("exhausted_probes.c 0", Duration::from_millis(200));
+    check_tick_rate("exhausted_probes.c 8", Duration::from_millis(200));
 }

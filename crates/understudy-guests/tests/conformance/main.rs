@@ -7,3 +7,4 @@ mod locks;
 mod mappings;
 mod programs;
 mod servers;
+mod slices;

@@ -97,6 +97,8 @@ define_tests! {
     execve: "execve.c" => Exited(3),
     jit_with_writable_code: "generated_code.c writable",
     jit_with_toggled_protection: "generated_code.c toggled",
+    unusual_instructions: "unusual_instructions.c",
+    unusual_instructions_at_a_fixed_address: "unusual_instructions.c -no-pie",
     /// The kind of failure in shadow/shadow#1549.
     small_stack: "small_stack.c",
     /// The kind of failure in google/gvisor#10849.

@@ -9,6 +9,7 @@
 //! All state here is a function of the log. Only [`profiler`] holds measurements.
 
 mod call_site;
+mod intervals;
 mod loops;
 pub mod profiler;
 mod python_frames;
@@ -22,10 +23,12 @@ use understudy_kernel::ThreadId;
 use understudy_kernel::identity::PROCESS_ID;
 use understudy_protocol::computation::{CostUpdate, StepMeasurement, ThreadIdentity};
 use understudy_protocol::log::{MachineVersion, RecordHeader};
+use understudy_protocol::output::StepStatus;
 use understudy_protocol::time::GuestTime;
 
 use self::call_site::SiteFinder;
 pub use self::call_site::{CallSite, LoopSites, MAX_LOOP_SITE_COUNT, SLOT_COUNT, SiteId};
+use self::intervals::Interval;
 use self::profiler::{Segment, StepEnd};
 use self::sampling::{SampleCause, SamplePolicy};
 pub use self::segment::ReadHistory;
@@ -97,6 +100,7 @@ pub struct Computation {
     timeout_nanoseconds: u64,
     /// The estimates of the thread switches since the last read, which only the CPU clocks show yet.
     deferred_nanoseconds: u64,
+    interval: Interval,
     /// The part of the lead of the clock that stands for computation, and so does not end the step.
     lead_nanoseconds: u64,
     slice_nanoseconds: u64,
@@ -233,6 +237,7 @@ impl Executor<'_> {
         computation.charged_nanoseconds = 0;
         computation.timeout_nanoseconds = 0;
         computation.deferred_nanoseconds = 0;
+        computation.interval = Interval::default();
         computation.slice_nanoseconds = 0;
         computation.has_run_thread = false;
         computation.switch_count = 0;
@@ -247,6 +252,7 @@ impl Executor<'_> {
         if previous == current {
             return;
         }
+        self.profiler.begin_slice(None);
         let history = self.task.threads.find_thread(previous).map(|thread| thread.read_history);
         if self.task.computation.is_predicting && has_run_thread {
             // Threads that have exited share one key, since their ids do not recur.
@@ -258,6 +264,7 @@ impl Executor<'_> {
             self.task.clock.add_computation(Some(previous), estimate);
             self.task.computation.deferred_nanoseconds += estimate;
             self.end_segment(previous, Some((key, 1)), estimate);
+            self.defer_segment();
         } else if self.profiler.has_new_tick() {
             self.end_segment(previous, None, 0);
         }
@@ -351,6 +358,9 @@ impl Executor<'_> {
             thread.read_history.postpone_loop();
         }
         let loop_cause = site.and_then(|site| self.track_loop(site, is_loop));
+        if let Some(key) = key {
+            self.end_interval(key);
+        }
 
         let computation = &mut self.task.computation;
         let is_too_far_ahead = computation.exceeds_max_lead(estimate);
@@ -375,7 +385,8 @@ impl Executor<'_> {
             (&mut self.task.computation, self.task.threads.get_current_mut());
         let (id, key) = (thread.id, thread.read_history.record_timeout(thread.id, site.id));
         let estimate = computation.get_estimate(key);
-        let cause = computation.exceeds_max_lead(estimate).then_some(SampleCause::Lead);
+        self.end_interval(key);
+        let cause = self.task.computation.exceeds_max_lead(estimate).then_some(SampleCause::Lead);
         self.charge_or_request_sample(estimate, cause);
         let charged = if cause.is_none() { estimate } else { 0 };
         self.profiler.end_segment(Segment {
@@ -419,14 +430,12 @@ impl Executor<'_> {
     }
 
     /// Ends the last segment, and returns what the host has measured in the step.
-    pub fn finish_computation(
-        &mut self,
-        is_late: bool,
-        next_timer: Option<GuestTime>,
-    ) -> StepMeasurement {
+    pub fn finish_computation(&mut self, is_late: bool, status: &StepStatus) -> StepMeasurement {
         self.end_segment(self.task.clock.get_running_thread(), None, 0);
         let (now, task) = (self.task.clock.get_time(), &mut *self.task);
-        let is_sampled = task.computation.request.is_some() || task.start_up.is_sample_requested;
+        let is_sampled = task.computation.request.is_some()
+            || task.start_up.is_sample_requested
+            || status.has_unfinished_slices;
         if task.computation.uses_call_sites {
             task.computation.policy.tighten_read_limit(is_sampled);
         }
@@ -435,7 +444,7 @@ impl Executor<'_> {
             time: now,
             estimates: &task.computation.estimates,
             is_sampled,
-            late_timer: next_timer.filter(|_| is_late),
+            late_timer: status.next_timer.filter(|_| is_late),
             needs_extension: remaining_prediction < PREDICTION_NANOSECONDS / 2,
         });
         measurement.busiest_thread = self.profiler.find_busiest_thread().map(|id| ThreadIdentity {

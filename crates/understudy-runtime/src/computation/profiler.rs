@@ -100,6 +100,9 @@ pub struct Profiler {
     guest_cpu_nanoseconds: u64,
     /// The CPU time of the step beyond the fixed costs.
     computed_nanoseconds: u64,
+    /// The part of it in the latest segment, and in the segments that the current interval has deferred.
+    segment_nanoseconds: u64,
+    interval_nanoseconds: u64,
     /// The part of it that preceded relative timeouts, beyond the estimates.
     timeout_excess_nanoseconds: u64,
     /// The latest and the longest run of one thread in the step, each with its CPU time.
@@ -112,6 +115,8 @@ pub struct Profiler {
     /// [`MAX_COST_ENTRY_COUNT`] entries by more than the threads of one step.
     unreported_times: BTreeMap<ThreadId, i64>,
     has_due_thread_time: bool,
+    /// The branch count of the slice that is being measured, and the CPU clock at its start.
+    slice_start: Option<(u32, u64)>,
 }
 
 impl Profiler {
@@ -121,11 +126,28 @@ impl Profiler {
         self.segment_start_tick_count = get_tick_count();
         (self.computed_nanoseconds, self.timeout_excess_nanoseconds) = (0, 0);
         (self.current_run, self.longest_run) = Default::default();
+        (self.slice_start, self.segment_nanoseconds, self.interval_nanoseconds) = (None, 0, 0);
     }
 
     /// Takes the guest's clocks after the events of the record.
     pub fn begin_segments(&mut self, time: GuestTime, guest_cpu_nanoseconds: u64) {
         (self.guest_start_time, self.guest_cpu_nanoseconds) = (time, guest_cpu_nanoseconds);
+    }
+
+    /// Begins to measure a slice of `branch_count`, or ends the measurement without a result.
+    pub fn begin_slice(&mut self, branch_count: Option<u32>) {
+        let branch_count = branch_count.filter(|_| !self.is_suspended);
+        self.slice_start = branch_count.map(|count| (count, get_cpu_nanoseconds()));
+    }
+
+    /// Returns the branch count and the CPU time of the slice, if it was measured.
+    pub fn end_slice(&mut self) -> Option<(u32, u64)> {
+        self.slice_start.take().map(|(count, start)| (count, get_cpu_nanoseconds() - start))
+    }
+
+    /// Returns the longest run of one thread in the step, with its CPU time.
+    pub fn get_longest_run(&self) -> (ThreadId, u64) {
+        self.longest_run
     }
 
     /// Returns whether the CPU timer has fired in this segment, which makes it worth a measurement.
@@ -157,6 +179,7 @@ impl Profiler {
             segment.predicted_nanoseconds + std::mem::take(&mut self.batched_nanoseconds);
         let computed = (measured + predicted).saturating_sub(charged);
         self.computed_nanoseconds += computed;
+        self.segment_nanoseconds = computed;
         if segment.precedes_timeout {
             self.timeout_excess_nanoseconds += computed.saturating_sub(predicted);
         }
@@ -174,14 +197,31 @@ impl Profiler {
             self.longest_run = self.current_run;
         }
 
-        if let Some((key, run_count)) = segment.runs
-            && self.statistics.len() < MAX_ESTIMATE_COUNT
-        {
+        if let Some((key, run_count)) = segment.runs {
+            self.record_runs(key, run_count, computed);
+        }
+    }
+
+    /// Adds the segment that has just ended to the current interval.
+    pub fn defer_segment(&mut self) {
+        self.interval_nanoseconds += self.segment_nanoseconds;
+    }
+
+    /// Records the deferred segments as one run of `key`.
+    pub fn end_interval(&mut self, key: SegmentKey) {
+        if !self.is_suspended {
+            let nanoseconds = std::mem::take(&mut self.interval_nanoseconds);
+            self.record_runs(key, 1, nanoseconds);
+        }
+    }
+
+    fn record_runs(&mut self, key: SegmentKey, run_count: u64, nanoseconds: u64) {
+        if self.statistics.len() < MAX_ESTIMATE_COUNT {
             let statistics = self.statistics.entry(key).or_default();
             if statistics.run_count == 0 {
                 self.step_keys.push(key);
             }
-            statistics.nanoseconds += computed;
+            statistics.nanoseconds += nanoseconds;
             statistics.run_count += run_count;
         }
     }
@@ -218,8 +258,8 @@ impl Profiler {
                 true => uncharged,
                 false => overrun.min(self.timeout_excess_nanoseconds),
             },
-            busiest_thread: None,
             cost_update: (update != CostUpdate::default()).then(|| Box::new(update)),
+            ..StepMeasurement::default()
         }
     }
 

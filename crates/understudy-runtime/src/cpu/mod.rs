@@ -17,4 +17,6 @@ pub use setup::{
     ARCH_SET_CPUID, HWCAP2_FSGSBASE, InstructionTraps, TICK_INTERVAL, get_cpu_nanoseconds,
     get_resident_bytes, install_traps, set_instruction_traps,
 };
-pub use switch::{CALL_GATE, Exit, Fault, get_tick_count, run_guest, step_guest};
+pub use switch::{
+    CALL_GATE, CODE_CACHE, Exit, Fault, get_tick_count, run_guest, run_translation, step_guest,
+};

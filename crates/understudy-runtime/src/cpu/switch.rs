@@ -7,17 +7,21 @@
 
 use std::arch::global_asm;
 use std::mem::offset_of;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use super::delay_loop::{execute_instruction, fetch_code};
 use super::{Context, Registers};
 use crate::loader::vsyscall;
-use crate::memory::{AddressSpace, GUEST_END};
+use crate::memory::{AddressSpace, GUEST_END, code_watch};
 
 /// The address of the call gate. Guest code enters it by a jump, with the registers of a `syscall`
 /// instruction and the return address in `rcx`. It is the same in every process, so guest memory
 /// holds no address of the runtime.
 pub const CALL_GATE: u64 = GUEST_END;
+
+/// The addresses of translated code, which reaches the call gate with a relative jump.
+pub const CODE_CACHE: Range<u64> = CALL_GATE + (256 << 20)..CALL_GATE + (288 << 20);
 
 /// The signal of the CPU timer.
 pub(super) const TICK_SIGNAL: i32 = libc::SIGVTALRM;
@@ -103,6 +107,8 @@ global_asm!(
     frame_rip = const offset_of!(libc::ucontext_t, uc_mcontext) + offset_of!(Registers, rip),
     frame_rflags = const offset_of!(libc::ucontext_t, uc_mcontext) + offset_of!(Registers, rflags),
     guest_end = const GUEST_END,
+    code_cache_start = const CODE_CACHE.start,
+    code_cache_bytes = const CODE_CACHE.end - CODE_CACHE.start,
     allow = const SELECTOR_ALLOW,
     block = const SELECTOR_BLOCK,
     fixed_flags = const super::context::FIXED_FLAGS,
@@ -127,6 +133,15 @@ pub fn get_tick_count() -> u64 {
 /// `memory`, so no borrow of it may be live.
 pub fn run_guest(context: &mut Context, memory: &mut AddressSpace, resume_address: u64) -> Exit {
     enter_guest(context, memory, resume_address, false)
+}
+
+/// Like [`run_guest`], from `host_address` in [`CODE_CACHE`]. The thread may stop at any instruction there.
+pub fn run_translation(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    host_address: u64,
+) -> Exit {
+    switch_to_guest(context, memory, host_address, false)
 }
 
 /// Runs one instruction, with the same effect as [`run_guest`]. Returns `None` if the guest goes on.
@@ -161,7 +176,29 @@ fn emulate_step(registers: Registers, memory: &AddressSpace) -> Option<Registers
     region.contains(&registers.rip).then_some(registers)
 }
 
+/// Runs native code, whose writes to translated code are no faults of the guest.
+#[inline]
 fn enter_guest(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    mut resume_address: u64,
+    is_single_step: bool,
+) -> Exit {
+    loop {
+        let exit = switch_to_guest(context, memory, resume_address, is_single_step);
+        let Exit::Fault(fault) = exit else { return exit };
+        // A jump to an address that is not canonical faults at the jump, which is in the runtime.
+        if resume_address > CALL_GATE {
+            context.registers.rip = resume_address;
+        }
+        if fault.signal != libc::SIGSEGV || !code_watch::resolve_fault(fault.address) {
+            return exit;
+        }
+        resume_address = context.registers.rip;
+    }
+}
+
+fn switch_to_guest(
     context: &mut Context,
     _memory: &mut AddressSpace,
     resume_address: u64,
@@ -175,10 +212,6 @@ fn enter_guest(
     unsafe { understudy_enter_guest(context, resume_address, is_single_step) };
     let registers = &mut context.registers;
     registers.normalize_flags();
-    // A jump to an address that is not canonical faults at the jump, which is in the runtime.
-    if matches!(exit, Exit::Fault(_)) && resume_address > CALL_GATE {
-        registers.rip = resume_address;
-    }
     if matches!(exit, Exit::GateCall | Exit::Syscall) {
         (registers.rcx, registers.r11) = (registers.rip, registers.rflags);
     }
@@ -191,7 +224,7 @@ unsafe extern "C" fn save_signal_context(
     information: &libc::siginfo_t,
     frame: &libc::ucontext_t,
 ) {
-    // SAFETY: The guest was running, so `enter_guest` holds both pointees and is suspended.
+    // SAFETY: The guest was running, so `switch_to_guest` holds both pointees and is suspended.
     let (context, exit) = unsafe {
         (
             &mut *(SWITCH_STATE.context.load(Relaxed) as *mut Context),

@@ -138,6 +138,10 @@ define_function understudy_handle_tick
     movabs rax, {guest_end}
     cmp [rdx + {frame_rip}], rax
     jb .Lleave_guest
+    movabs rax, -{code_cache_start}
+    add rax, [rdx + {frame_rip}]
+    cmp rax, {code_cache_bytes}
+    jb .Lleave_guest
 .Lignore_tick:
     ret
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use understudy_kernel::Errno;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{AddressSpace, PAGE_BYTES, Protection, align_down, align_up, host};
+use super::{AddressSpace, PAGE_BYTES, Protection, align_down, align_up, code_watch, host};
 
 impl AddressSpace {
     /// Returns the `length` readable bytes at `address`, or `EFAULT`.
@@ -30,6 +30,7 @@ impl AddressSpace {
             return Ok(&mut []);
         }
         self.check_access(address, length, true)?;
+        code_watch::prepare_write(address..address + length as u64);
         // SAFETY: `check_access` found the range writable, and the borrow of `self` is exclusive.
         Ok(unsafe { std::slice::from_raw_parts_mut(address as *mut u8, length) })
     }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::{
     Backing, ContentSource, GUEST_END, GUEST_START, PAGE_BYTES, Protection, Region, align_down,
+    code_watch,
 };
 use crate::snapshot::Replica;
 
@@ -56,6 +57,7 @@ pub fn map_shared(range: Range<u64>, protection: Protection, file: BorrowedFd<'_
 }
 
 fn map_range(range: Range<u64>, protection: Protection, flags: i32, descriptor: i32, offset: u64) {
+    code_watch::release_range(range.clone());
     let (address, length) = check_range(&range);
     let protection = get_host_protection(protection);
     // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
@@ -66,6 +68,7 @@ fn map_range(range: Range<u64>, protection: Protection, flags: i32, descriptor: 
 
 /// Unmaps `range`, which may contain holes.
 pub fn unmap_range(range: Range<u64>) {
+    code_watch::release_range(range.clone());
     let (address, length) = check_range(&range);
     // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
     expect_success(unsafe { libc::munmap(address, length) } == 0, "munmap", &range);
@@ -73,6 +76,16 @@ pub fn unmap_range(range: Range<u64>) {
 
 /// Sets the protection of the mapped `range`.
 pub fn protect_range(range: Range<u64>, protection: Protection) {
+    code_watch::release_range(range.clone());
+    set_protection(range, protection);
+}
+
+/// Sets the protection of `page` without ending its watch.
+pub(super) fn protect_watched_page(page: u64, protection: Protection) {
+    set_protection(page..page + PAGE_BYTES, protection);
+}
+
+fn set_protection(range: Range<u64>, protection: Protection) {
     let (address, length) = check_range(&range);
     // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
     let result = unsafe { libc::mprotect(address, length, get_host_protection(protection)) };
@@ -81,6 +94,7 @@ pub fn protect_range(range: Range<u64>, protection: Protection) {
 
 /// Zeroes the anonymous pages of `range` and frees their memory.
 pub fn discard_range(range: Range<u64>) {
+    code_watch::release_range(range.clone());
     let (address, length) = check_range(&range);
     // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
     let result = unsafe { libc::madvise(address, length, libc::MADV_DONTNEED) };
@@ -91,6 +105,8 @@ pub fn discard_range(range: Range<u64>) {
 pub fn move_range(range: Range<u64>, destination: u64) {
     let (source, length) = check_range(&range);
     let (target, _) = check_range(&(destination..destination + length as u64));
+    code_watch::release_range(range.clone());
+    code_watch::release_range(destination..destination + length as u64);
     let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
     // SAFETY: `check_range` confines both ranges to the guest range, which holds no Rust value.
     if unsafe { libc::mremap(source, length, length, flags, target) } == target {

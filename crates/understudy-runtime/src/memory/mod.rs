@@ -7,6 +7,7 @@ mod access;
 mod access_cache;
 mod address_space;
 pub mod aliases;
+pub mod code_watch;
 mod file_pages;
 pub mod host;
 mod region;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use understudy_kernel::Errno;
 
 use super::AddressSpace;
-use crate::cpu;
+use crate::{cpu, translator};
 
 /// The resident memory that the runtime itself may add to the limit of the match.
 const RUNTIME_MEMORY_ALLOWANCE_BYTES: u64 = 64 << 20;
@@ -38,8 +38,9 @@ impl AddressSpace {
     /// Returns why the match must end, if it has too much resident memory.
     pub fn check_resident_memory(&self) -> Result<(), String> {
         let limit_bytes = self.get_limit_bytes();
-        let allowance_bytes =
-            ALLOWANCE_BYTES.load(Relaxed) + self.resident_check.input_allowance_bytes;
+        let allowance_bytes = ALLOWANCE_BYTES.load(Relaxed)
+            + self.resident_check.input_allowance_bytes
+            + translator::get_memory_bound();
         let is_exceeded =
             || cpu::get_resident_bytes() > limit_bytes.saturating_add(allowance_bytes);
         if is_exceeded() && (!self.free_retained_pages() || is_exceeded()) {

@@ -118,6 +118,7 @@ impl Executor<'_> {
         thread.wait = Some(wait);
         thread.busy_wait = BusyWait::default();
         thread.read_history.record_wait();
+        thread.slices.record_block(self.task.clock.get_time());
         let wake_time = wait.deadline.and_then(|deadline| self.task.clock.get_expiry(deadline));
         self.task.threads.block_current(wake_time);
     }

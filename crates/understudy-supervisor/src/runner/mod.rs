@@ -139,6 +139,8 @@ fn restore_process(process: &mut MatchProcess, target: MatchProcess) -> Result<u
 pub struct RunnerOptions {
     /// The host to share with other runs. By default the run has its own.
     pub host: Option<Arc<LocalHost>>,
+    /// The machine that the program sees. By default it is that of new matches.
+    pub machine_version: Option<MachineVersion>,
     /// The seed of all randomness in the match.
     pub seed: [u8; 32],
     /// Whether the run follows the clocks of this host. Otherwise time jumps to the next timer.
@@ -216,7 +218,8 @@ impl LocalRunner {
         };
         recording::encode_header(&mut runner.recording);
         runner.push_event(&Event::Start { program: Box::new(program), seed: runner.options.seed });
-        runner.push_event(&Event::MachineVersion(MachineVersion::CURRENT));
+        let version = runner.options.machine_version.unwrap_or(MachineVersion::CURRENT);
+        runner.push_event(&Event::MachineVersion(version));
         Ok(runner)
     }
 
@@ -234,6 +237,11 @@ impl LocalRunner {
     pub fn finish_measuring(&mut self) -> &OverloadMonitor {
         self.overload_monitor.finish_run(self.get_host_time());
         &self.overload_monitor
+    }
+
+    /// Returns the CPU time of the latest step, if the run measures that.
+    pub fn get_step_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.status.measurement.cpu_nanoseconds)
     }
 
     /// Returns the log so far, in the format of [`understudy_protocol::recording`].
@@ -307,9 +315,7 @@ impl LocalRunner {
         if is_starting {
             writer.write_event(&Event::StartUp);
         }
-        if let Some(update) = self.status.measurement.cost_update.take() {
-            writer.write_event(&Event::CostUpdate(update));
-        }
+        self.status.measurement.take_events().for_each(|event| writer.write_event(&event));
 
         self.process.steps.run_record(&self.record, &mut self.output)?;
         let diagnostics = self.process.steps.take_diagnostics();
@@ -321,7 +327,7 @@ impl LocalRunner {
         self.status = output.status.clone();
         self.transcript.apply_output(output)?;
         if self.options.measures_computation {
-            let cpu_time = Duration::from_nanos(self.status.measurement.cpu_nanoseconds);
+            let cpu_time = self.get_step_cpu_time();
             self.virtual_time = self.virtual_time + cpu_time;
             let is_listening = self.transcript.listening_ports.len() >= self.port_count;
             self.overload_monitor.record_step(
@@ -424,7 +430,11 @@ impl LocalRunner {
     /// Returns when the next step is due, or `None` if the process waits for events only.
     fn get_due_time(&self) -> Option<HostTime> {
         let now = self.get_host_time();
-        if !self.pending_events.is_empty() || self.transcript.status.wants_clock_sample {
+        let status = &self.transcript.status;
+        if !self.pending_events.is_empty()
+            || status.wants_clock_sample
+            || status.has_unfinished_slices
+        {
             return Some(now);
         }
         self.transcript.status.next_timer.map(|timer| self.clock.get_due_time(timer).max(now))

@@ -178,6 +178,11 @@ impl<R: Read> Replayer<R> {
         restore_process(&mut self.process, self.host.launcher.spawn_replay_process()?)
     }
 
+    /// Like [`Self::restore_in_fresh_process`], with a process that tests its binary translator.
+    pub fn restore_in_stressed_process(&mut self) -> Result<usize, RunnerError> {
+        restore_process(&mut self.process, self.host.launcher.spawn_stressed_process()?)
+    }
+
     /// Returns the current match process.
     pub fn get_process(&self) -> &MatchProcess {
         &self.process

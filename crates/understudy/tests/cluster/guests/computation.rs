@@ -6,7 +6,9 @@ use understudy_operator::api::MatchDetails;
 use understudy_operator::{AdminConfig, ApiClient};
 use understudy_protocol::overload::OverloadCause;
 
-use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, TIMEOUT, build_tcp_server};
+use super::proxied_match::{
+    FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, TIMEOUT, build_tcp_server,
+};
 use crate::harness::TestContext;
 
 async fn read_primary_metrics(server: &ProxiedMatch) -> anyhow::Result<String> {
@@ -45,4 +47,26 @@ async fn measured_time_survives_a_failover_and_a_long_step_is_reported() {
     let plausible_count =
         console.lines().rev().take(60).filter(|it| it.starts_with("plausible")).count();
     assert!(plausible_count > 50, "{console}");
+}
+
+#[tokio::test]
+async fn time_slices_of_a_racing_thread_survive_three_host_deaths_and_replay() {
+    let context = TestContext::acquire_context("time_slices");
+    let program = build_tcp_server(&context, "command_server.c");
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    let mut count: u64 = client.fetch_reply("background").await.parse().unwrap();
+    for member in FAILING_MEMBERS {
+        server.fail_host(member).await;
+        let first_count = count;
+        for _ in 0..100 {
+            let next_count = client.fetch_reply("").await.parse().unwrap();
+            assert!(next_count >= count, "the count fell from {count} to {next_count}");
+            count = next_count;
+        }
+        assert!(count > first_count, "the background thread has stopped at {count}");
+    }
+    server.assert_no_drift().await;
+    server.run_command(&format!("match recording {MATCH_NAME} --output recording"));
+    server.run_command("replay recording");
 }

@@ -91,8 +91,11 @@ async fn a_spin_stays_in_step_and_a_preemption_is_counted_apart_from_drift() {
     assert_eq!(server.connect_client().await.fetch_reply("spin").await, "done");
     server.fail_host(Member::Primary).await;
 
-    // The count differs between the members, so only a new backup can confirm it.
-    let count = server.connect_client().await.fetch_reply("count").await;
+    assert!(server.connect_client().await.fetch_reply("count").await.parse::<u64>().unwrap() > 0);
+    server.assert_no_drift().await;
+
+    // The count of a native thread differs between the members, so only a new backup can confirm it.
+    let count = server.connect_client().await.fetch_reply("native count").await;
     assert!(count.parse::<u64>().unwrap() > 0);
     let has_report = |it: &_| !list_failovers(it, Preemption).is_empty();
     let summary = server.wait_for_details(has_report).await.summary;

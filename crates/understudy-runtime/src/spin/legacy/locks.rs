@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::log::MachineVersion;
 
-use super::{WriteWatch, extend_trace_hash};
 use crate::cpu::{Context, Registers};
 use crate::memory::{AddressSpace, PAGE_BYTES};
+use crate::spin::{WriteWatch, extend_trace_hash};
 
 /// The written pages are compared after every step, so a cycle that writes more is not examined.
 const MAX_PAGE_COUNT: usize = 32;
@@ -75,7 +75,7 @@ struct ByteChange {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Phase {
+pub(in crate::spin) struct Phase {
     /// The steps from the canonical point of the cycle.
     pub offset: usize,
     /// The bytes at [`Phases::shared_addresses`].
@@ -84,7 +84,7 @@ pub(super) struct Phase {
 
 /// The phases of a cycle that has at least two.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Phases {
+pub(in crate::spin) struct Phases {
     pub list: Vec<Phase>,
     /// The bytes that the cycle changes and restores.
     pub shared_addresses: Vec<u64>,
@@ -100,13 +100,13 @@ pub(super) struct Phases {
     pub default_index: usize,
 }
 
-pub(super) fn read_bytes(memory: &AddressSpace, addresses: &[u64]) -> Vec<u8> {
+pub(in crate::spin) fn read_bytes(memory: &AddressSpace, addresses: &[u64]) -> Vec<u8> {
     addresses.iter().map(|&address| memory.read_value(address).unwrap_or(0)).collect()
 }
 
 /// The changes of memory in one round of a cycle.
 #[derive(Default)]
-pub(super) struct ChangeTrace {
+pub(in crate::spin) struct ChangeTrace {
     /// The latest content of each page of the [`WriteWatch`].
     pages: Vec<Vec<u8>>,
     changes: BTreeMap<u64, Vec<ByteChange>>,

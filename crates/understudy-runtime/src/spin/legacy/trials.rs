@@ -1,4 +1,4 @@
-//! Lets every thread observe every phase of a poller, from machine version 3.
+//! Lets every thread observe every phase of a poller.
 //!
 //! A poller is a thread in a spin with several [`Phases`]. In a trial, the pollers step to other phases, the
 //! current thread is single-stepped for a bounded length, and the pollers step back. That is a valid
@@ -11,12 +11,13 @@ use understudy_protocol::log::MachineVersion;
 use understudy_protocol::time::GuestTime;
 use zerocopy::IntoBytes;
 
+use super::handoff_probes::detect_wait_loop;
 use super::locks::{Phases, read_bytes};
-use super::{Probe, detect_wait_loop, extend_trace_hash, find_spin, step_cycle};
 use crate::cpu::{Context, Exit};
 use crate::executor::Executor;
 use crate::loader::vdso;
 use crate::memory::{AddressSpace, PAGE_BYTES};
+use crate::spin::{Probe, extend_trace_hash, find_spin, step_cycle};
 use crate::threads::Thread;
 
 /// The steps of a trial. One trial in [`LONG_TRIAL_FACTOR`] is that many times as long.
@@ -76,7 +77,7 @@ impl Phases {
     }
 
     /// Keeps a default phase that a trial has chosen in the `previous` cycle of the thread.
-    pub(super) fn inherit_default(&mut self, previous: &Self) {
+    pub(in crate::spin) fn inherit_default(&mut self, previous: &Self) {
         if previous.default_index != 0 && previous.shared_addresses == self.shared_addresses {
             let values = &previous.list[previous.default_index].values;
             self.default_index = self.list.iter().position(|it| it.values == *values).unwrap_or(0);
@@ -85,7 +86,7 @@ impl Phases {
 
     /// Steps `context` to the phase `index`. Returns false if it has left its cycle. It then stops where the
     /// shared bytes have `origin_values` or those of the default phase, if that is near.
-    pub(super) fn move_thread(
+    pub(in crate::spin) fn move_thread(
         &mut self,
         context: &mut Context,
         memory: &mut AddressSpace,

@@ -1,0 +1,133 @@
+// Runs code that a binary translator must rewrite or invalidate, beside a thread that keeps it in time slices.
+#include "check.h"
+
+#include <setjmp.h>
+#include <ucontext.h>
+
+#define RWX (PROT_READ | PROT_WRITE | PROT_EXEC)
+
+static const uint8_t RETURN_CONSTANT[] = {0xb8, 0, 0, 0, 0, 0xc3}; // mov eax, 0; ret
+static sigjmp_buf recovery_point;
+static greg_t fault_registers[NGREG];
+static volatile uint64_t background_count;
+__attribute__((used)) static const uint64_t read_only_value = 5;
+
+static int call_code(const void *code) { return ((int (*)(void))code)(); }
+
+static void *count_forever(void *) {
+    for (;;) {
+        for (int index = 0; index < 1000000; index++) background_count++;
+        end_step();
+    }
+    return NULL;
+}
+
+static void record_fault(int, siginfo_t *, void *context) {
+    memcpy(fault_registers, ((ucontext_t *)context)->uc_mcontext.gregs, sizeof fault_registers);
+    siglongjmp(recovery_point, 1);
+}
+
+// Checks that `instruction` faults at its own address, and has changed no register or flag.
+#define CHECK_FAULT(preparation, instruction)                                                                    \
+    do {                                                                                                         \
+        static uint64_t expected_address, expected_stack;                                                        \
+        if (sigsetjmp(recovery_point, 1) == 0) {                                                                 \
+            __asm__ volatile("mov $1, %%ecx; mov $2, %%r11d; mov $3, %%esi; xor %%eax, %%eax; " preparation      \
+                             "; lea 1f(%%rip), %%rdx; mov %%rdx, %0; mov %%rsp, %1; stc; 1: " instruction        \
+                             : "=m"(expected_address), "=m"(expected_stack)                                      \
+                             :                                                                                   \
+                             : "rax", "rcx", "rdx", "rsi", "r11", "memory");                                     \
+            CHECK(false);                                                                                        \
+        }                                                                                                        \
+        CHECK(fault_registers[REG_RIP] == (greg_t)expected_address);                                             \
+        CHECK(fault_registers[REG_RSP] == (greg_t)expected_stack && (fault_registers[REG_EFL] & 0x41) == 0x41);  \
+        CHECK(fault_registers[REG_RCX] == 1 && fault_registers[REG_R11] == 2 && fault_registers[REG_RSI] == 3);  \
+    } while (0)
+
+static void check_faults(void) {
+    stack_t stack = {.ss_sp = map_pages(16, PROT_READ | PROT_WRITE), .ss_size = 16 * PAGE_BYTES};
+    CHECK(sigaltstack(&stack, NULL) == 0);
+    install_handler(SIGSEGV, record_fault, SA_ONSTACK);
+    install_handler(SIGFPE, record_fault, SA_ONSTACK);
+    CHECK_FAULT("", "addq $1, read_only_value(%%rip)");
+    CHECK_FAULT("", "lock xadd %%rsi, read_only_value(%%rip)");
+    CHECK_FAULT("", "jmp *(%%r11)");
+    CHECK_FAULT("", "call *8(%%rcx, %%r11, 2)");
+    CHECK_FAULT("", "div %%rax");
+    CHECK_FAULT("mov $64, %%esp", "ret");
+    CHECK_FAULT("mov $64, %%esp", "call 1b");
+    CHECK_FAULT("mov $64, %%esp", "call *%%r11");
+}
+
+static void check_branches(void) {
+    uint64_t count, below_stack;
+    __asm__ volatile("xor %%eax, %%eax; mov $3000000, %%ecx; 1: inc %%rax; loop 1b; jrcxz 2f; ud2; 2:"
+                     : "=a"(count)::"rcx");
+    CHECK(count == 3000000);
+    // The carry flag lives across counted jumps, and so across the ends of slices.
+    __asm__ volatile("xor %%eax, %%eax; mov $3000000, %%ecx; 1: cmc; jnc 2f; inc %%rax; 2: dec %%ecx; jnz 1b"
+                     : "=a"(count)::"rcx");
+    CHECK(count == 1500000);
+    // A return pops its arguments, and leaves its address below the stack pointer.
+    __asm__ volatile("sub $128, %%rsp; push %%rax; call 2f; 1: mov -16(%%rsp), %0; lea 1b(%%rip), %1; jmp 3f;"
+                     "2: ret $8; 3: add $128, %%rsp"
+                     : "=r"(below_stack), "=r"(count));
+    CHECK(below_stack == count);
+    // A loop without any jump backwards, as with retpolines, must not keep the other thread from running.
+    __asm__ volatile("sub $128, %%rsp; mov %0, %%rcx; 1: cmp %0, %%rcx; jne 2f; lea 1b(%%rip), %%rax; push %%rax;"
+                     "ret; 2: add $128, %%rsp" ::"m"(background_count)
+                     : "rax", "rcx");
+}
+
+static void check_changing_code(void) {
+    // It writes the operand of its next instruction: mov [rip + 1], edi; mov eax, 0; ret
+    uint8_t *pages = (uint8_t *)map_pages(2, RWX);
+    memcpy(pages, (uint8_t[]){0x89, 0x3d, 1, 0, 0, 0}, 6);
+    memcpy(pages + 6, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+    for (int value = 0; value < 2000; value++) CHECK(((int (*)(int))pages)(value) == value);
+
+    // Only the second page of an instruction changes, also by a syscall.
+    uint8_t *code = (uint8_t *)map_pages(2, RWX) + PAGE_BYTES - 1;
+    memcpy(code, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+    int descriptors[2];
+    CHECK(pipe(descriptors) == 0);
+    for (int value = 0; value < 200; value++) {
+        if (value % 2 == 0) memcpy(code + 1, &value, 4);
+        else CHECK(write(descriptors[1], &value, 4) == 4 && read(descriptors[0], code + 1, 4) == 4);
+        CHECK(call_code(code) == value);
+    }
+
+    // New mappings at one address.
+    for (int value = 0; value < 8; value++) {
+        CHECK(mmap(pages, PAGE_BYTES, RWX, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == pages);
+        memcpy(pages, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+        pages[1] = value;
+        CHECK(mprotect(pages, PAGE_BYTES, PROT_READ | PROT_EXEC) == 0 && call_code(pages) == value);
+    }
+    CHECK(munmap(pages, PAGE_BYTES) == 0);
+    if (sigsetjmp(recovery_point, 1) == 0) CHECK(call_code(pages) == -1);
+    CHECK(fault_registers[REG_RIP] == (greg_t)pages);
+}
+
+// Writes code through one mapping and runs it through another.
+static void check_aliased_code(void) {
+    int descriptor = open("code", O_RDWR | O_CREAT, 0700);
+    CHECK(descriptor >= 0 && ftruncate(descriptor, PAGE_BYTES) == 0);
+    uint8_t *code = mmap(NULL, PAGE_BYTES, PROT_READ | PROT_EXEC, MAP_SHARED, descriptor, 0);
+    uint8_t *data = mmap(NULL, PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    CHECK(code != MAP_FAILED && data != MAP_FAILED);
+    memcpy(data, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+    for (int value = 0; value < 200; value++) {
+        if (value % 2 == 0) memcpy(data + 1, &value, 4);
+        else CHECK(pwrite(descriptor, &value, 4, 1) == 4);
+        CHECK(call_code(code) == value);
+    }
+}
+
+int main(void) {
+    start_thread(count_forever, NULL);
+    check_faults();
+    check_branches();
+    check_changing_code();
+    check_aliased_code();
+}

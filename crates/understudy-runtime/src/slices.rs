@@ -1,0 +1,256 @@
+//! Time slices that every replica reproduces, from machine version 4.
+//!
+//! A translated thread is preempted after a count of branches. All state here is a function of the log: the
+//! primary logs what it has measured as a [`SliceUpdate`]. journal/time-slices.md gives the reasons for the rules.
+
+use rand_chacha::rand_core::Rng;
+use serde::{Deserialize, Serialize};
+use understudy_protocol::computation::SliceUpdate;
+use understudy_protocol::log::MachineVersion;
+use understudy_protocol::time::GuestTime;
+
+use crate::clock::{ClockKind, NANOSECONDS_PER_SECOND};
+use crate::executor::Executor;
+use crate::spin::PollingStates;
+use crate::threads::Preemption;
+
+/// The CPU time for which the primary calibrates the count of each thread.
+const SLICE_NANOSECONDS: u64 = 2_000_000;
+/// The bounds of that count, and its first value. A branch of ordinary code stands for 1 to 30 ns.
+const MIN_BRANCH_COUNT: u32 = 1 << 14;
+const MAX_BRANCH_COUNT: u32 = 1 << 19;
+const INITIAL_BRANCH_COUNT: u32 = 1 << 18;
+/// The virtual cost of a slice, which is less than its real one. The next record brings the rest.
+const SLICE_COST_NANOSECONDS: u64 = 250_000;
+/// The bound on the slice of a thread that polls under a lock. It only has to stop at another point.
+const MAX_POLLING_BRANCH_COUNT: u32 = 256;
+
+/// A thread runs natively once it has blocked this often, and over this time, without using up a slice.
+const MIN_SHORT_RUN_COUNT: u32 = 128;
+const MIN_SHORT_PERIOD_NANOSECONDS: u64 = 10 * NANOSECONDS_PER_SECOND;
+/// Each time that a native thread is translated again, that period grows fourfold, up to this many times.
+const MAX_BACKOFF_COUNT: u32 = 4;
+
+/// The CPU time of a native run after which its thread is translated again, and that for the tick thread.
+const LONG_RUN_NANOSECONDS: u64 = 8_000_000;
+const LONG_TICK_NANOSECONDS: u64 = 50_000_000;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ThreadSlices {
+    is_native: bool,
+    /// The consecutive short runs, and the end of the first.
+    short_run_count: u32,
+    first_short_run_time: GuestTime,
+    backoff_count: u32,
+    /// The mean count of a slice.
+    branch_count: u32,
+    /// The rest of the current slice, if one has begun.
+    pub remaining_count: Option<u64>,
+    /// Whether that slice is a short one, for a thread that was in one of its `polling_states`.
+    pub is_short: bool,
+    pub polling_states: PollingStates,
+    /// The slices since the last syscall or spin, and the CPU time of the thread after the first of them.
+    pub slice_count: u64,
+    first_slice_cpu_nanoseconds: u64,
+}
+
+impl ThreadSlices {
+    pub fn new(is_native: bool) -> Self {
+        Self {
+            is_native,
+            short_run_count: 0,
+            first_short_run_time: GuestTime(0),
+            backoff_count: 0,
+            branch_count: INITIAL_BRANCH_COUNT,
+            remaining_count: None,
+            is_short: false,
+            polling_states: PollingStates::default(),
+            slice_count: 0,
+            first_slice_cpu_nanoseconds: 0,
+        }
+    }
+
+    /// Translates the thread from its next run on, until its runs have been short again.
+    pub fn restart_translation(&mut self) {
+        (self.is_native, self.short_run_count) = (false, 0);
+    }
+
+    /// Records that the thread has kept others waiting.
+    pub fn record_long_run(&mut self) {
+        self.backoff_count =
+            (self.backoff_count + u32::from(self.is_native)).min(MAX_BACKOFF_COUNT);
+        self.restart_translation();
+    }
+
+    /// Translates the thread for the longest period, after a preemption that no other replica reproduces.
+    pub fn record_timer_preemption(&mut self) {
+        self.backoff_count = MAX_BACKOFF_COUNT;
+        self.restart_translation();
+    }
+
+    /// Records that the thread blocks at `now`.
+    pub fn record_block(&mut self, now: GuestTime) {
+        (self.remaining_count, self.polling_states) = Default::default();
+        if self.is_native {
+            return;
+        }
+        if self.short_run_count == 0 {
+            self.first_short_run_time = now;
+        }
+        self.short_run_count = self.short_run_count.saturating_add(1);
+        let min_period = MIN_SHORT_PERIOD_NANOSECONDS << (2 * self.backoff_count);
+        self.is_native = self.short_run_count >= MIN_SHORT_RUN_COUNT
+            && now.0 - self.first_short_run_time.0 >= min_period;
+    }
+}
+
+/// Returns the count that replaces `branch_count`, if a slice of `used_count` branches has taken `nanoseconds`.
+fn calibrate_count(branch_count: u32, used_count: u64, nanoseconds: u64) -> Option<u32> {
+    // One slice may mostly have translated code or faulted pages in.
+    let count = (used_count * SLICE_NANOSECONDS / nanoseconds.max(1))
+        .clamp((branch_count / 4).into(), 2 * u64::from(branch_count))
+        .clamp(MIN_BRANCH_COUNT.into(), MAX_BRANCH_COUNT.into()) as u32;
+    (count.abs_diff(branch_count) >= branch_count / 4).then_some(count)
+}
+
+impl Executor<'_> {
+    pub fn has_time_slices(&self) -> bool {
+        self.task.machine_version >= MachineVersion::Fourth
+    }
+
+    /// Begins a run of the current thread, and returns whether that is translated.
+    #[inline]
+    pub fn begin_run(&mut self) -> bool {
+        let preemption = self.task.threads.take_preemption();
+        if !self.has_time_slices() || self.is_thread_alone() {
+            return false;
+        }
+        // Any thread may spin on a lock that a preempted one holds.
+        let threads = &self.task.threads;
+        let slices = &threads.get_current().slices;
+        if slices.is_native && !threads.has_preempted_thread() {
+            return false;
+        }
+        if slices.remaining_count.is_none() {
+            self.begin_slice(preemption);
+        }
+        true
+    }
+
+    /// Gives the current thread a new slice. Its jitter keeps slices from always ending under one lock.
+    pub fn begin_slice(&mut self, preemption: Option<Preemption>) {
+        let (thread, random) = (self.task.threads.get_current_mut(), self.task.random.next_u32());
+        let branch_count = thread.slices.branch_count;
+        let count = match preemption {
+            Some(Preemption::Polling) => random % MAX_POLLING_BRANCH_COUNT + 1,
+            _ => branch_count - branch_count / 8 + random % (branch_count / 4),
+        };
+        thread.slices.remaining_count = Some(count.into());
+        thread.slices.is_short = preemption == Some(Preemption::Polling);
+        self.profiler.begin_slice((preemption == Some(Preemption::SliceEnd)).then_some(count));
+    }
+
+    /// Switches away from the current thread, which has used up its slice.
+    pub fn end_slice(&mut self) {
+        self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
+        let threads = &mut self.task.threads;
+        let is_lone_tick = threads.is_tick_thread(threads.get_current_id())
+            && threads.iterate_runnable_threads().nth(1).is_none();
+        let thread = threads.get_current_mut();
+        let (slices, id) = (&mut thread.slices, thread.id);
+        if !is_lone_tick || slices.is_native {
+            slices.record_long_run();
+        }
+        self.slice_update.branch_count = (self.profiler.end_slice())
+            .and_then(|(count, time)| calibrate_count(slices.branch_count, count.into(), time))
+            .map(|count| (id, count));
+
+        let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(id));
+        if slices.slice_count == 0 {
+            slices.first_slice_cpu_nanoseconds = cpu_nanoseconds;
+        }
+        slices.slice_count += 1;
+        let seconds =
+            (cpu_nanoseconds - slices.first_slice_cpu_nanoseconds) / NANOSECONDS_PER_SECOND;
+        if let Err(reason) = self.check_hang_timeout(seconds) {
+            return self.abort_process(reason);
+        }
+        self.task.threads.preempt_current(Preemption::SliceEnd);
+    }
+
+    /// Switches away from the current thread, which polls under a lock. The cost turns most of that into a sleep.
+    pub fn end_polling_slice(&mut self) {
+        let slices = &mut self.task.threads.get_current_mut().slices;
+        slices.record_long_run();
+        slices.slice_count = 0;
+        self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
+        self.task.threads.preempt_current(Preemption::Polling);
+    }
+
+    /// Returns what the primary should log about the slices of this step, whose last segment has ended.
+    pub fn finish_slices(&mut self) -> SliceUpdate {
+        self.translator.finish_step();
+        let (id, nanoseconds) = self.profiler.get_longest_run();
+        if nanoseconds >= LONG_RUN_NANOSECONDS && self.has_time_slices() && !self.is_thread_alone()
+        {
+            let threads = &mut self.task.threads;
+            let is_long = !threads.is_tick_thread(id) || nanoseconds >= LONG_TICK_NANOSECONDS;
+            let is_native = threads.find_thread(id).is_some_and(|thread| thread.slices.is_native);
+            self.slice_update.long_running_thread = (is_long && is_native).then_some(id);
+        }
+        self.slice_update
+    }
+
+    pub fn apply_slice_update(&mut self, update: SliceUpdate) {
+        let threads = &mut self.task.threads;
+        if let Some((id, count)) = update.branch_count
+            && let Some(thread) = threads.find_thread(id)
+        {
+            thread.slices.branch_count = count.clamp(MIN_BRANCH_COUNT, MAX_BRANCH_COUNT);
+        }
+        if let Some(thread) = update.long_running_thread.and_then(|id| threads.find_thread(id)) {
+            thread.slices.record_long_run();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Blocks 30 times a second from `start_second` on, and returns the seconds until the thread is native.
+    fn count_translated_seconds(slices: &mut ThreadSlices, start_second: u64) -> u64 {
+        let is_native_after = |&tick: &u64| {
+            slices
+                .record_block(GuestTime((30 * start_second + tick) * NANOSECONDS_PER_SECOND / 30));
+            slices.is_native
+        };
+        (0..).find(is_native_after).unwrap() / 30
+    }
+
+    #[test]
+    fn each_long_native_run_prolongs_the_translation() {
+        let mut slices = ThreadSlices::new(false);
+        for (index, expected_seconds) in [10, 40, 160, 640, 2_560, 2_560].into_iter().enumerate() {
+            assert_eq!(
+                count_translated_seconds(&mut slices, index as u64 * 3_000),
+                expected_seconds
+            );
+            slices.record_long_run();
+            slices.record_long_run();
+        }
+    }
+
+    #[test]
+    fn the_count_converges_on_the_slice_length_and_then_stays() {
+        for branch_nanoseconds in [5, 12, 30, 100] {
+            let mut count = INITIAL_BRANCH_COUNT;
+            let measure = |count: u32| u64::from(count) * branch_nanoseconds;
+            for _ in 0..3 {
+                count = calibrate_count(count, count.into(), measure(count)).unwrap_or(count);
+            }
+            assert_eq!(calibrate_count(count, count.into(), measure(count)), None);
+            assert!(measure(count).abs_diff(SLICE_NANOSECONDS) < SLICE_NANOSECONDS / 3);
+        }
+    }
+}
