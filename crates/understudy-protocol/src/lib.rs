@@ -23,6 +23,7 @@ pub mod program;
 pub mod queue;
 pub mod recording;
 pub mod records;
+pub mod replication;
 pub mod sink;
 pub mod spare;
 pub mod time;
