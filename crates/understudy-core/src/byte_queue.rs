@@ -1,12 +1,13 @@
 //! A buffer of bytes, or of records that follow their lengths.
 
+use understudy_protocol::codec::encode_into;
 use understudy_protocol::prefetch::prefetch_line;
 use understudy_protocol::queue::trim_queue;
 
 /// A drained buffer with more capacity than this returns the excess to the allocator.
 const RETAINED_CAPACITY_BYTES: usize = 32 << 10;
 
-const LENGTH_BYTES: usize = size_of::<u32>();
+pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A contiguous queue of bytes.
 #[derive(Debug, Default)]
@@ -37,6 +38,20 @@ impl ByteQueue {
             self.start = 0;
             self.bytes.shrink_to(RETAINED_CAPACITY_BYTES.max(2 * self.bytes.len()));
         }
+    }
+
+    /// Keeps only the first `byte_count` bytes.
+    pub fn truncate_bytes(&mut self, byte_count: usize) {
+        self.bytes.truncate(self.start + byte_count);
+    }
+
+    /// Appends the encoding of `value` after its length.
+    pub fn push_value(&mut self, value: &impl serde::Serialize) {
+        self.push_bytes(&[0; LENGTH_BYTES]);
+        let start = self.bytes.len();
+        encode_into(value, &mut self.bytes);
+        let length = (self.bytes.len() - start) as u32;
+        self.bytes[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
     }
 
     pub fn trim_capacity(&mut self) {

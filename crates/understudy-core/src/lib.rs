@@ -8,6 +8,7 @@ pub mod detector;
 pub mod digest;
 pub mod overload;
 pub mod placement;
+pub mod quorum;
 pub mod replica;
 pub mod session;
 pub mod transfer;

@@ -1,0 +1,235 @@
+//! The winner of a claim, until it has sealed the earlier epochs and adopted the highest log.
+
+use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::records::Member;
+use understudy_protocol::replication::{
+    Body, EntryPosition, LogProgress, SealReply, TakeoverCause,
+};
+use understudy_protocol::time::HostTime;
+
+use super::environment::Environment;
+use super::lease::find_lease_end;
+use super::log::MalformedEntry;
+use super::receiver::LogReceiver;
+use super::state::ReplicaState;
+use super::timers::{
+    KEEPALIVE_INTERVAL, MIN_RETRY_DELAY, SEAL_GRACE_PERIOD, SILENCE_TIMEOUT, Timer,
+};
+use crate::detector::PeerHealth;
+
+/// The reply of another member. Its log does not change in this epoch until the claimant appends.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct SealedMember {
+    pub replica: ReplicaId,
+    pub reply: SealReply,
+    pub received_at: HostTime,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// It waits for a seal quorum.
+    Sealing,
+    /// It copies the highest log of a seal quorum.
+    Fetching { source: ReplicaId, end: EntryPosition, receiver: LogReceiver, heard_at: HostTime },
+    /// `source` has discarded entries that the claimant lacks, and is asked to take over.
+    Resigning { source: ReplicaId, started_at: HostTime },
+}
+
+#[derive(Debug)]
+pub(super) struct Claimant {
+    stage: Stage,
+    sealed_members: Vec<SealedMember>,
+    started_at: HostTime,
+}
+
+impl Claimant {
+    pub fn new(now: HostTime, state: &mut ReplicaState) -> Self {
+        state.timers.set_timer(Timer::Transmission, now);
+        Self { stage: Stage::Sealing, sealed_members: Vec::new(), started_at: now }
+    }
+
+    pub fn get_sealed_members(&self) -> &[SealedMember] {
+        &self.sealed_members
+    }
+
+    /// Returns when no earlier primary can have a lease.
+    pub fn find_lease_end(&self, now: HostTime, state: &ReplicaState) -> HostTime {
+        let own_reply = state.create_seal_reply(now);
+        let replies = self.sealed_members.iter().map(|it| (it.received_at, &it.reply));
+        find_lease_end(replies.chain([(now, &own_reply)]))
+    }
+
+    fn is_sealed(&self, replica: ReplicaId) -> bool {
+        self.sealed_members.iter().any(|member| member.replica == replica)
+    }
+
+    fn list_unsealed_members<'a>(
+        &self,
+        state: &'a ReplicaState,
+    ) -> impl Iterator<Item = &'a Member> {
+        (state.configuration.members[1..].iter())
+            .filter(|it| !self.is_sealed(it.replica) && !state.gone_members.contains(&it.replica))
+    }
+
+    fn enter_stage(&mut self, now: HostTime, state: &mut ReplicaState, stage: Stage) {
+        self.stage = stage;
+        state.timers.set_timer(Timer::Transmission, now);
+    }
+
+    /// Handles a message of the current epoch from `sender`.
+    pub fn handle_body(
+        &mut self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        sender: ReplicaId,
+        body: &Body<'_>,
+    ) -> Result<(), MalformedEntry> {
+        let is_new_member = !self.is_sealed(sender)
+            && state.configuration.find_member_index(sender).is_some_and(|index| index > 0);
+        match (&mut self.stage, body) {
+            (_, Body::Sealed(reply)) if is_new_member => {
+                self.sealed_members.push(SealedMember {
+                    replica: sender,
+                    reply: **reply,
+                    received_at: now,
+                });
+            }
+            (
+                Stage::Fetching { source, receiver, heard_at, .. },
+                &Body::Suffix { base, fragment, is_last },
+            ) if *source == sender => {
+                let Some(base) = base else {
+                    self.enter_stage(
+                        now,
+                        state,
+                        Stage::Resigning { source: sender, started_at: now },
+                    );
+                    return Ok(());
+                };
+                *heard_at = now;
+                let previous_progress = receiver.get_progress(state);
+                receiver.match_base(state, base);
+                receiver.receive_fragment(state, fragment)?;
+                if is_last && receiver.get_progress(state) != previous_progress {
+                    state.timers.set_timer(Timer::Transmission, now);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether the local log is now the highest of a seal quorum.
+    pub fn update_state(
+        &mut self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        environment: &mut impl Environment,
+    ) -> bool {
+        if let Some(end) = state.find_unsealed_end(now) {
+            state.try_send_claim(now, environment, |state| state.create_end_claim(end));
+        } else if now - self.started_at > 3 * SILENCE_TIMEOUT {
+            state.arbiter.is_read_requested = true;
+        }
+        let log_end = state.log.get_end().position;
+        let failed_source = match self.stage {
+            Stage::Sealing => None,
+            Stage::Fetching { end, .. } if log_end == end => {
+                self.stage = Stage::Sealing;
+                None
+            }
+            Stage::Fetching { source, heard_at: since, .. }
+            | Stage::Resigning { source, started_at: since } => {
+                if now - since < SILENCE_TIMEOUT {
+                    return false;
+                }
+                Some(source)
+            }
+        };
+        if let Some(source) = failed_source {
+            // The local log still has every committed entry that it had, so any seal quorum will do.
+            self.sealed_members.retain(|member| member.replica != source);
+            self.enter_stage(now, state, Stage::Sealing);
+        }
+        if self.sealed_members.len() + 1 < state.get_members().get_seal_size() {
+            return false;
+        }
+        // A member whose records are not adopted must discard its process.
+        // An old primary that is alive has the longest log, and nothing can be sent during its lease anyway.
+
+        state
+            .timers
+            .start_timer(Timer::SealGrace, state.grants.expires_at.max(now + SEAL_GRACE_PERIOD));
+        let is_alive =
+            |member: &Member| environment.get_health(member.host.agent) == PeerHealth::Alive;
+        // Without any process nothing can resume, so the wait is free.
+        let has_process = state.process.is_some()
+            || self.sealed_members.iter().any(|it| it.reply.execution.process.is_some());
+        let is_in_grace = state.timers.is_running(Timer::SealGrace, now);
+        if self
+            .list_unsealed_members(state)
+            .any(|member| !has_process || (is_in_grace && is_alive(member)))
+        {
+            return false;
+        }
+        let highest = self.sealed_members.iter().max_by_key(|member| member.reply.log_end);
+        let Some(&source) = highest.filter(|member| member.reply.log_end > log_end) else {
+            return true;
+        };
+        let receiver = LogReceiver::Unmatched(log_end);
+        self.enter_stage(
+            now,
+            state,
+            Stage::Fetching {
+                source: source.replica,
+                end: source.reply.log_end,
+                receiver,
+                heard_at: now,
+            },
+        );
+        false
+    }
+
+    pub fn send_messages(
+        &mut self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        environment: &mut impl Environment,
+    ) {
+        if !state.timers.has_expired(Timer::Transmission, now) {
+            return;
+        }
+        for member in self.list_unsealed_members(state) {
+            state.send_body(environment, member, state.describe_configuration(false));
+            state.send_body(environment, member, Body::Seal);
+        }
+        for member in &state.configuration.members[1..] {
+            let body = match &self.stage {
+                Stage::Fetching { source, receiver, .. } if *source == member.replica => {
+                    match receiver.get_progress(state) {
+                        LogProgress::Unmatched(position) => {
+                            Body::Fetch { position, received_offset: 0 }
+                        }
+                        LogProgress::Matched { received_offset, .. } => {
+                            Body::Fetch { position: state.log.get_end().position, received_offset }
+                        }
+                    }
+                }
+                Stage::Resigning { source, .. } if *source == member.replica => {
+                    Body::HandOver(TakeoverCause::ProcessUnusable)
+                }
+                // It would otherwise suspect this claimant.
+                _ if self.is_sealed(member.replica)
+                    && now - self.started_at > KEEPALIVE_INTERVAL =>
+                {
+                    Body::Seal
+                }
+                _ => continue,
+            };
+            state.send_body(environment, member, body);
+        }
+        // Players wait, so the delay grows slowly.
+        let delay = ((now - self.started_at) / 32).clamp(MIN_RETRY_DELAY, KEEPALIVE_INTERVAL);
+        state.timers.set_timer(Timer::Transmission, now + delay);
+    }
+}

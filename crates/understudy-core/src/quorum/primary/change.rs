@@ -1,0 +1,286 @@
+//! The writes of a primary to the record: members, counters, the end, and a new generation.
+
+use smallvec::SmallVec;
+use understudy_protocol::ids::{ReplicaId, Revision, Step};
+use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::replication::{Configuration, Departure, RecordState};
+use understudy_protocol::time::HostTime;
+
+use super::membership::{Candidate, Capability, Tenure, plan_members};
+use super::progress::{Condition, Progress};
+use super::{Authority, Primary};
+use crate::quorum::environment::{ArbiterOperation, Claim, End, Environment};
+use crate::quorum::log::LoggedDigest;
+use crate::quorum::members::MemberSet;
+use crate::quorum::state::ReplicaState;
+use crate::quorum::timers::{MAX_RETRY_DELAY, SILENCE_TIMEOUT};
+
+/// The one change in progress. `quorum.proposed` has its members, if they differ.
+#[derive(Debug)]
+pub(super) enum Change {
+    /// Nothing has been sent. A commit quorum of the proposed members must hold `required_offset`, and
+    /// one of them must reproduce `digest`.
+    Preparing { started_at: HostTime, required_offset: u64, digest: Option<LoggedDigest> },
+    /// The claim may be stored. Only a later record ends this state.
+    Claiming(Box<Claim>),
+}
+
+impl Primary {
+    fn get_claimed_end(&self) -> Option<End> {
+        if let Some(Change::Claiming(claim)) = &self.change { claim.end } else { None }
+    }
+
+    /// Returns whether the record may have an end. Nothing is released or sent from then on.
+    pub fn is_ending(&self) -> bool {
+        self.get_claimed_end().is_some()
+    }
+
+    /// Returns the step that `replica` must run for the change in progress.
+    pub(super) fn get_step_for_change(&self, replica: ReplicaId) -> Step {
+        match (&self.change, self.quorum.proposed) {
+            (Some(Change::Preparing { digest: Some(digest), .. }), Some(members))
+                if members.contains(replica) =>
+            {
+                digest.entry.step
+            }
+            _ => Step(0),
+        }
+    }
+
+    /// Ends the change in progress, since a later configuration of this epoch is stored.
+    pub fn record_configuration(&mut self, now: HostTime, state: &ReplicaState) {
+        for member in &state.configuration.members[1..] {
+            if self.find_follower(member.replica).is_none() {
+                self.followers.push(Progress::new(now, member.clone()));
+            }
+        }
+        (self.change, self.quorum.current, self.quorum.proposed) =
+            (None, state.get_members(), None);
+        self.required_time = now;
+    }
+
+    pub(super) fn has_commit_quorum(&self) -> bool {
+        self.find_quorum_value(true, Progress::can_store_log)
+    }
+
+    pub(super) fn has_verifier(&self) -> bool {
+        self.list_members().any(|member| self.can_verify(member))
+    }
+
+    /// Returns whether output can be released with the present members.
+    pub fn is_protected(&self) -> bool {
+        self.authority == Authority::Established
+            && self.has_commit_quorum()
+            && self.has_verifier()
+            && !self.votes.is_output_disputed()
+    }
+
+    /// Returns whether the match has all its copies, and nothing is left to repair.
+    pub fn is_settled(&self, state: &ReplicaState) -> bool {
+        self.change.is_none()
+            && self.counts == state.configuration.counts
+            && self.followers.len() + 1 == state.settings.member_count
+            && self.followers.iter().all(|follower| {
+                self.quorum.current.contains(follower.get_id())
+                    && self.can_verify(follower)
+                    && follower.comparison.memory.is_open()
+                    && follower.departure.is_none()
+            })
+    }
+
+    pub(super) fn describe_candidate(&self, now: HostTime, follower: &Progress) -> Candidate {
+        let is_member = self.quorum.current.contains(follower.get_id());
+        let is_eligible = is_member
+            || (follower.comparison.output.get_equal_step().is_some()
+                && follower.departure.is_none());
+        let capability = match follower.condition {
+            _ if !follower.can_store_log() => Capability::Nothing,
+            Condition::Stalled => Capability::Storage,
+            _ if self.can_verify(follower) && is_eligible => Capability::Verification,
+            _ => Capability::Repairable,
+        };
+        let is_expired = follower.condition == Condition::Gone
+            || follower.has_failed_copy
+            || follower.unresponsive_since.is_some_and(|since| now - since >= self.removal_delay);
+        let tenure = match follower.departure.as_ref().map(|(departure, _)| departure) {
+            _ if is_expired => Tenure::Expired,
+            None => Tenure::Staying,
+            Some(Departure::Eviction) => Tenure::Expired,
+            Some(Departure::Drain) if self.copies.lacks_host => Tenure::Expired,
+            Some(Departure::Drain | Departure::Migration(None)) => Tenure::Replaceable(None),
+            Some(Departure::Migration(Some(name))) => {
+                let target = self.followers.iter().find(|it| it.member.host.name == *name);
+                target.map_or(Tenure::Staying, |target| Tenure::Replaceable(Some(target.get_id())))
+            }
+        };
+        Candidate { replica: follower.get_id(), capability, tenure: is_member.then_some(tenure) }
+    }
+
+    /// Returns the members that the record should name, if a change to them may be made now.
+    fn plan_change(&self, now: HostTime, state: &ReplicaState) -> Option<MemberSet> {
+        // A seal quorum of other members need not know the leases of earlier primaries.
+        if !self.has_waited_for_leases(now) || self.authority != Authority::Established {
+            return None;
+        }
+        if self.votes.is_output_disputed() || self.votes.winning_learner.is_some() {
+            return Some([state.get_id(), self.votes.winning_learner?].into_iter().collect());
+        }
+        let candidates: SmallVec<[_; 8]> =
+            self.followers.iter().map(|it| self.describe_candidate(now, it)).collect();
+        plan_members(state.get_id(), &candidates, state.settings.member_count)
+            .filter(|members| !members.has_same_members(&self.quorum.current))
+    }
+
+    /// Returns the end that this primary records now.
+    fn find_end(&self, now: HostTime, state: &ReplicaState) -> Option<End> {
+        if self.is_unrecoverable() {
+            return Some(End::Loss);
+        }
+        let process = state.process.as_ref().filter(|it| {
+            it.get_executed_step() == state.log.get_end().step
+                && self.authority == Authority::Established
+        });
+        let is_stop_due = state.end_requested_at.is_some() && self.has_waited_for_leases(now);
+        match (state.find_requested_end(now), process.filter(|_| is_stop_due)) {
+            (None | Some(End::ForcedStop), Some(process)) => {
+                Some(End::Stop(process.get_executed_step()))
+            }
+            (end, _) => end,
+        }
+    }
+
+    pub(super) fn update_change(
+        &mut self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        environment: &mut impl Environment,
+    ) {
+        if state.is_record_lost() {
+            // A primary of a later generation may restore the record.
+            state.arbiter.is_read_requested = true;
+            if self.has_waited_for_leases(now) && !state.is_closed() {
+                state.close_epoch();
+                self.required_time = now;
+            }
+            return;
+        }
+        if !matches!(self.change, Some(Change::Claiming(_))) {
+            self.prepare_claim(now, state, environment);
+        }
+        if let Some(Change::Claiming(claim)) = &self.change
+            && state.can_send_request(now)
+        {
+            let is_restoration = !state.is_stored() && state.configuration.revision != Revision(0);
+            let create_operation =
+                if is_restoration { ArbiterOperation::Restore } else { ArbiterOperation::Swap };
+            let is_urgent = !self.is_protected() || self.backup.is_none();
+            state.send_request(environment, create_operation(claim.clone()), is_urgent);
+        }
+    }
+
+    fn prepare_claim(
+        &mut self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        environment: &impl Environment,
+    ) {
+        if let Some(end) = self.find_end(now, state).filter(|_| state.is_stored()) {
+            let mut claim = state.create_end_claim(end);
+            claim.configuration.counts = self.counts;
+            (self.change, self.quorum.proposed) = (Some(Change::Claiming(Box::new(claim))), None);
+            return;
+        }
+        if self.is_settled(state) {
+            return;
+        }
+        // A claim without an answer would make the match depend on two sets for the whole outage.
+        let is_protected = self.is_protected();
+        let may_change = !is_protected
+            || (now >= self.next_change_at && environment.get_host_report().is_arbiter_answering);
+        let members = self.plan_change(now, state).filter(|_| may_change);
+        if members != self.quorum.proposed {
+            let required_offset = self.start_offset.max(state.get_released_offset());
+            self.change = members.map(|_| Change::Preparing {
+                started_at: now,
+                required_offset,
+                digest: self.last_digest,
+            });
+            self.quorum.proposed = members;
+        }
+        match (&self.change, members) {
+            (Some(Change::Preparing { started_at, required_offset, digest }), Some(members)) => {
+                let followers = || self.followers.iter().filter(|it| members.contains(it.get_id()));
+                let held_offset = members.find_quorum_value(|replica| {
+                    self.find_follower(replica).map_or(u64::MAX, Progress::get_matched_offset)
+                });
+                let round_trip = followers().map(|it| it.round_trip.mean).max().unwrap_or_default();
+                if held_offset >= *required_offset
+                    && followers().any(|it| it.check_digest(*digest) == Some(true))
+                {
+                    self.start_claim(state, members);
+                } else if is_protected && now - *started_at > MAX_RETRY_DELAY + 4 * round_trip {
+                    // The proposed members delay every commit meanwhile.
+                    (self.change, self.quorum.proposed) = (None, None);
+                    self.next_change_at = now + SILENCE_TIMEOUT;
+                }
+            }
+            _ if self.counts != state.configuration.counts && state.is_stored() => {
+                self.start_claim(state, self.quorum.current)
+            }
+            _ => {}
+        }
+    }
+
+    fn start_claim(&mut self, state: &ReplicaState, members: MemberSet) {
+        let removed = self.list_members().find(|member| !members.contains(member.get_id()));
+        let cause = removed.map_or(state.configuration.cause, |removed| match removed.departure {
+            Some(_) => ReconfigurationCause::Migration,
+            None if removed.comparison.is_outvoted() => ReconfigurationCause::Drift,
+            None => ReconfigurationCause::BackupLost,
+        });
+        let members = (members.get_replicas().iter())
+            .map(|replica| {
+                self.find_follower(*replica).map_or(&state.identity, |it| &it.member).clone()
+            })
+            .collect();
+        let configuration = Configuration {
+            state: RecordState::Running,
+            members,
+            cause,
+            counts: self.counts,
+            ..state.configuration.clone()
+        };
+        self.change = Some(Change::Claiming(Box::new(Claim { configuration, end: None })));
+    }
+
+    /// Notes that `replica` knows a later epoch. Returns whether a commit quorum can still close this one.
+    pub fn record_rejection(&mut self, replica: ReplicaId) -> bool {
+        self.find_follower_mut(replica).into_iter().for_each(|it| it.has_later_epoch = true);
+        self.find_quorum_value(true, |follower| {
+            !follower.has_later_epoch && follower.condition != Condition::Gone
+        })
+    }
+
+    /// Returns the primary of the next generation, once a commit quorum has closed this epoch.
+    pub fn advance_generation(&self, now: HostTime, state: &mut ReplicaState) -> Option<Self> {
+        if !state.is_record_lost()
+            || !state.is_closed()
+            || !self.find_quorum_value(true, |it| it.is_closed)
+        {
+            return None;
+        }
+        let configuration = &mut state.configuration;
+        configuration.epoch = configuration.epoch.advance_generation()?;
+        (configuration.state, configuration.revision) =
+            (RecordState::Unstored, state.arbiter.lost_in_content);
+        let mut primary =
+            Self { counts: self.counts, ..Self::new(now, state, self.lease_wait_end, &[]) };
+        match self.get_claimed_end() {
+            Some(end) => {
+                primary.change = Some(Change::Claiming(Box::new(state.create_end_claim(end))))
+            }
+            None => primary.start_claim(state, state.get_members()),
+        }
+        Some(primary)
+    }
+}

@@ -1,0 +1,272 @@
+//! The primary of an epoch, once it has adopted the highest log of a seal quorum.
+
+mod change;
+mod commit;
+mod comparison;
+mod copies;
+mod drift;
+mod hand_over;
+mod membership;
+mod progress;
+mod transmission;
+
+use std::time::Duration;
+
+use understudy_protocol::ids::{ReplicaId, Step};
+use understudy_protocol::records::Member;
+use understudy_protocol::replication::{Body, DriftCounts, Entry, TakeoverCause};
+use understudy_protocol::time::HostTime;
+
+use self::change::Change;
+use self::copies::Copies;
+use self::drift::Votes;
+use self::hand_over::SlownessMonitor;
+use self::progress::{Condition, Progress};
+use super::claimant::SealedMember;
+use super::environment::Environment;
+use super::log::{Boundary, LoggedDigest};
+use super::members::JointQuorum;
+use super::release::PendingDigests;
+use super::state::ReplicaState;
+use super::timers::{MIN_REMOVAL_DELAY, OFFER_TIMEOUT, SILENCE_TIMEOUT, Timer};
+
+/// The bound on the unreleased bytes of the log, at which the primary appends no record. As many are
+/// retained for followers, which need a snapshot if they lack more.
+const MAX_BACKLOG_BYTES: u64 = 16 << 20;
+
+/// Whether the process of a primary can continue the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Authority {
+    /// It has yet to run the step of the binding digest entry.
+    Pending,
+    /// It has reproduced that entry. Only then does the primary append records and digest entries, or
+    /// send snapshots.
+    Established,
+    /// It has another result, does not exist, or is a copy that a certified member should succeed.
+    Refuted,
+}
+
+#[derive(Debug)]
+pub(super) struct Primary {
+    started_at: HostTime,
+    /// The end of the start entry, or of a later retraction.
+    start_offset: u64,
+    /// No earlier primary has a lease after this time.
+    lease_wait_end: HostTime,
+    /// The end of the latest local pause. Answers to earlier requests confirm nothing.
+    resumed_at: HostTime,
+    /// The followers must answer a request of this time or a later one.
+    required_time: HostTime,
+    authority: Authority,
+    refuted_since: Option<HostTime>,
+    quorum: JointQuorum,
+    /// The other members, and the learners.
+    followers: Vec<Progress>,
+    backup: Option<ReplicaId>,
+
+    /// The last digest entry that is not retracted.
+    last_digest: Option<LoggedDigest>,
+    pending_digests: PendingDigests,
+    /// Whether a step that no digest entry covers has output.
+    has_output: bool,
+    /// The bytes that all followers must acknowledge.
+    flushed_offset: u64,
+    /// The records that the backup runs at once.
+    backup_boundary: Boundary,
+    previewed_offset: u64,
+    next_trim_at: HostTime,
+
+    votes: Votes,
+    /// The counters that the record should have.
+    counts: DriftCounts,
+    change: Option<Change>,
+    next_change_at: HostTime,
+    removal_delay: Duration,
+    copies: Copies,
+
+    slowness: SlownessMonitor,
+    /// Since when too few members have been available for a commit.
+    frozen_since: Option<HostTime>,
+    /// The follower that is asked to take over, and why.
+    hand_over: Option<(ReplicaId, TakeoverCause)>,
+    next_hand_over_at: HostTime,
+}
+
+impl Primary {
+    /// Appends the start entry to the adopted log.
+    pub fn new(
+        now: HostTime,
+        state: &mut ReplicaState,
+        lease_wait_end: HostTime,
+        sealed_members: &[SealedMember],
+    ) -> Self {
+        state.timers = Default::default();
+        state.timers.set_timer(Timer::LeaseWait, lease_wait_end);
+        state.log.truncate_after(u64::MAX);
+        let start = state.log.append_entry(&Entry::Start(state.get_epoch()));
+        let mut followers: Vec<_> = state.configuration.members[1..]
+            .iter()
+            .map(|it| Progress::new(now, it.clone()))
+            .collect();
+        for follower in &mut followers {
+            if let Some(sealed) = sealed_members.iter().find(|it| it.replica == follower.get_id()) {
+                follower.probe_position(&state.log, sealed.reply.log_end);
+                follower.record_execution(now, sealed.reply.execution);
+            }
+            if state.gone_members.contains(&follower.get_id()) {
+                follower.condition = Condition::Gone;
+            }
+        }
+        Self {
+            started_at: now,
+            start_offset: start.position.offset,
+            lease_wait_end,
+            resumed_at: HostTime(0),
+            required_time: now,
+            authority: Authority::Pending,
+            refuted_since: None,
+            quorum: JointQuorum { current: state.get_members(), proposed: None },
+            followers,
+            backup: None,
+            last_digest: state.log.find_last_digest(|_| true),
+            pending_digests: PendingDigests::default(),
+            has_output: true,
+            flushed_offset: start.position.offset,
+            backup_boundary: start,
+            previewed_offset: start.position.offset,
+            next_trim_at: now + OFFER_TIMEOUT,
+            votes: Votes::default(),
+            counts: state.configuration.counts,
+            change: None,
+            next_change_at: now,
+            removal_delay: MIN_REMOVAL_DELAY.mul_f32(1.0 + state.random.f32()),
+            copies: Copies::default(),
+            slowness: SlownessMonitor::default(),
+            frozen_since: None,
+            hand_over: None,
+            next_hand_over_at: now,
+        }
+    }
+
+    fn find_follower(&self, replica: ReplicaId) -> Option<&Progress> {
+        self.followers.iter().find(|follower| follower.get_id() == replica)
+    }
+
+    fn find_follower_mut(&mut self, replica: ReplicaId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|follower| follower.get_id() == replica)
+    }
+
+    fn list_members(&self) -> impl Iterator<Item = &Progress> + Clone {
+        self.followers.iter().filter(|it| self.quorum.current.contains(it.get_id()))
+    }
+
+    /// Returns the members and learners other than this primary.
+    pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
+        self.followers.iter().map(|follower| &follower.member)
+    }
+
+    pub fn get_backup(&self) -> Option<ReplicaId> {
+        self.backup
+    }
+
+    /// Returns the greatest value that a commit quorum has reached, if this primary has `own_value`.
+    fn find_quorum_value<T: Ord + Copy + Default>(
+        &self,
+        own_value: T,
+        get_value: impl Fn(&Progress) -> T,
+    ) -> T {
+        self.quorum
+            .find_quorum_value(|replica| self.find_follower(replica).map_or(own_value, &get_value))
+    }
+
+    /// Returns whether no earlier primary can still send to players.
+    pub fn has_waited_for_leases(&self, now: HostTime) -> bool {
+        now >= self.lease_wait_end
+    }
+
+    /// Returns whether a commit quorum has answered a request that was sent at `time` or later.
+    pub fn is_confirmed_since(&self, time: HostTime) -> bool {
+        self.find_quorum_value(HostTime(u64::MAX), |follower| follower.answered_request_at) >= time
+    }
+
+    /// Makes all followers answer, and grant a lease.
+    pub fn request_answers(&mut self, now: HostTime) {
+        if self.is_confirmed_since(self.required_time) {
+            self.required_time = now;
+        }
+    }
+
+    /// Voids the leases, and appends no record until a commit quorum has answered again.
+    pub fn record_pause(&mut self, now: HostTime) {
+        (self.resumed_at, self.required_time) = (now, now);
+        self.followers.iter_mut().for_each(|follower| follower.record_pause(now));
+    }
+
+    pub fn record_gone(&mut self, replica: ReplicaId) {
+        if let Some(follower) = self.find_follower_mut(replica) {
+            follower.condition = Condition::Gone;
+        }
+    }
+
+    /// Handles a message of the current epoch from `sender`, and returns the answer.
+    pub fn handle_body(
+        &mut self,
+        now: HostTime,
+        state: &ReplicaState,
+        sender: ReplicaId,
+        body: &Body<'_>,
+    ) -> Option<Body<'static>> {
+        if let Body::Offer { member, sequence } = body {
+            let is_accepted = member.replica == sender && self.accept_learner(now, state, member);
+            return (!is_accepted).then_some(Body::Dismissed { sequence: *sequence });
+        }
+        let resumed_at = self.resumed_at;
+        let Some(follower) = self.find_follower_mut(sender) else {
+            return Some(state.describe_configuration(true));
+        };
+        match body {
+            Body::Acknowledgement(report) => {
+                follower.handle_report(now, report, &state.log, resumed_at)
+            }
+            Body::Sealed(reply) if follower.execution.is_none() => {
+                follower.probe_position(&state.log, reply.log_end);
+                follower.record_execution(now, reply.execution);
+            }
+            Body::Depart(departure) => follower.departure = Some(((**departure).clone(), now)),
+            _ => {}
+        }
+        None
+    }
+
+    /// Makes all decisions that are due. Each part may enable the later ones.
+    pub fn update_state(
+        &mut self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        environment: &mut impl Environment,
+    ) {
+        let executed_step = state.process.as_ref().map_or(Step(0), |it| it.get_executed_step());
+        for index in 0..self.followers.len() {
+            let demand = self.get_demand(state, &self.followers[index]);
+            let expected_step = demand.execution_limit.max(state.released_step).min(executed_step);
+            let follower = &mut self.followers[index];
+            follower.update_condition(
+                now,
+                environment.get_health(follower.member.host.agent),
+                expected_step,
+            );
+            follower.departure.take_if(|(_, received_at)| now - *received_at > 2 * SILENCE_TIMEOUT);
+        }
+        self.update_authority(now, state);
+        let vote_hand_over = self.update_votes(now, state);
+        self.certify_copies(state);
+        self.update_copies(now, state, environment);
+        self.choose_backup();
+        self.release_digests(now, state);
+        self.append_digests(now, state);
+
+        self.update_change(now, state, environment);
+        self.hand_over = vote_hand_over.or_else(|| self.plan_hand_over(now, state, environment));
+        self.trim_log(now, state);
+    }
+}

@@ -1,0 +1,130 @@
+//! Which digest entries are released, and which of them bind a successor.
+
+use std::collections::VecDeque;
+
+use understudy_protocol::ids::{ReplicaId, Step};
+use understudy_protocol::replication::EntryPosition;
+use understudy_protocol::time::HostTime;
+
+use super::log::{Log, LoggedDigest};
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct PendingDigest {
+    pub digest: LoggedDigest,
+    pub appended_at: HostTime,
+}
+
+/// The digest entries of the local primary after the latest released one. The primary appends no record
+/// while it holds too many bytes, and names each follower once for a step, which bounds them.
+#[derive(Debug, Default)]
+pub(super) struct PendingDigests(VecDeque<PendingDigest>);
+
+impl PendingDigests {
+    pub fn push_digest(&mut self, now: HostTime, digest: LoggedDigest) {
+        self.0.push_back(PendingDigest { digest, appended_at: now });
+    }
+
+    pub fn get_oldest(&self) -> Option<&PendingDigest> {
+        self.0.front()
+    }
+
+    /// Removes the entries up to the last one that is committed and confirmed, and returns that one.
+    /// Digests are chained, so it covers the earlier ones.
+    pub fn release_digests(
+        &mut self,
+        committed_offset: u64,
+        is_confirmed: impl Fn(&LoggedDigest) -> bool,
+    ) -> Option<LoggedDigest> {
+        let index = self.0.iter().rposition(|PendingDigest { digest, .. }| {
+            digest.position.offset <= committed_offset && is_confirmed(digest)
+        })?;
+        self.0.drain(..=index).next_back().map(|pending| pending.digest)
+    }
+
+    /// Returns when `verifier` was first named for `step` or a later one.
+    pub fn find_first_request(&self, verifier: ReplicaId, step: Step) -> Option<HostTime> {
+        (self.0.iter())
+            .find(|it| it.digest.entry.verifier == verifier && it.digest.entry.step >= step)
+            .map(|pending| pending.appended_at)
+    }
+
+    /// Returns the oldest entry whose step no confirmed entry covers.
+    pub fn find_unverified(
+        &self,
+        is_confirmed: impl Fn(&LoggedDigest) -> bool,
+    ) -> Option<&PendingDigest> {
+        let confirmed = self.0.iter().rfind(|pending| is_confirmed(&pending.digest));
+        let verified_step: Option<Step> = confirmed.map(|pending| pending.digest.entry.step);
+        self.0.iter().find(|pending| Some(pending.digest.entry.step) > verified_step)
+    }
+}
+
+/// Returns the last digest entry that may have been released. `find_attested_position` gives the last
+/// entry that a replica has attested, if that replica can attest no further one of these entries.
+pub(super) fn find_binding_digest(
+    log: &Log,
+    find_attested_position: impl Fn(ReplicaId) -> Option<EntryPosition>,
+) -> Option<LoggedDigest> {
+    log.find_last_digest(|LoggedDigest { position, entry }| {
+        [entry.author, entry.verifier]
+            .into_iter()
+            .all(|replica| find_attested_position(replica).is_none_or(|it| it >= *position))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::ids::{Epoch, OutputDigest};
+    use understudy_protocol::replication::{DigestEntry, Entry};
+
+    use super::*;
+
+    const AUTHOR: ReplicaId = ReplicaId(9);
+
+    /// Returns a log with one step and one digest entry for each of `verifiers`.
+    fn create_log<const N: usize>(verifiers: [u64; N]) -> (Log, [LoggedDigest; N]) {
+        let mut log = Log::new(Default::default());
+        log.append_entry(&Entry::Start(Epoch(1)));
+        let digests = verifiers.map(|verifier| {
+            let step = log.append_entry(&Entry::Record(b"")).step;
+            let (digest, verifier) = (OutputDigest::default(), ReplicaId(verifier));
+            let entry = DigestEntry { step, digest, author: AUTHOR, verifier };
+            LoggedDigest { position: log.append_entry(&Entry::Digest(entry)).position, entry }
+        });
+        (log, digests)
+    }
+
+    #[test]
+    fn releases_only_an_entry_that_is_both_committed_and_confirmed() {
+        let (log, digests) = create_log([1, 2, 1]);
+        let mut pending = PendingDigests::default();
+        digests.iter().for_each(|digest| pending.push_digest(HostTime(0), *digest));
+        let is_confirmed = |digest: &LoggedDigest| digest.entry.verifier == ReplicaId(2);
+        assert_eq!(pending.find_unverified(is_confirmed).map(|it| it.digest), Some(digests[2]));
+        assert_eq!(pending.release_digests(digests[1].position.offset - 1, is_confirmed), None);
+        let end_offset = log.get_received_offset();
+        assert_eq!(pending.release_digests(end_offset, is_confirmed), Some(digests[1]));
+        assert_eq!(pending.get_oldest().map(|it| it.digest), Some(digests[2]));
+    }
+
+    #[test]
+    fn only_its_author_or_its_verifier_voids_an_entry() {
+        let (log, digests) = create_log([1, 2, 1]);
+        for (witness, expected_index) in
+            [(ReplicaId(3), 2), (ReplicaId(2), 2), (ReplicaId(1), 1), (AUTHOR, 0)]
+        {
+            let binding =
+                find_binding_digest(&log, |it| (it == witness).then_some(digests[0].position));
+            assert_eq!(binding, Some(digests[expected_index]), "witness {witness}");
+        }
+    }
+
+    #[test]
+    fn a_retraction_outlives_its_witness() {
+        let (mut log, digests) = create_log([1, 2, 1]);
+        log.append_entry(&Entry::Retraction { offset: digests[0].position.offset });
+        assert_eq!(find_binding_digest(&log, |_| None), Some(digests[0]));
+        log.append_entry(&Entry::Retraction { offset: 0 });
+        assert_eq!(find_binding_digest(&log, |_| None), None);
+    }
+}

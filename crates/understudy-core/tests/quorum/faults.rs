@@ -1,0 +1,160 @@
+//! The faults that a match must survive, and defects that the checks must find.
+
+use std::time::Duration;
+
+use understudy_protocol::replication::{
+    Body, Departure, EntryPosition, LogProgress, Message, TakeoverCause,
+};
+
+use crate::cluster::Cluster;
+use crate::network::{FAILURE_TIMEOUT, Interval, SUSPICION_TIMEOUT};
+use crate::program::Operation;
+
+/// A fault of one host, or of the whole match.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Fault {
+    /// The host restarts without its replicas.
+    Crash,
+    Pause,
+    /// No datagram passes from the host to those with a bit in the first mask, or back from the second.
+    Cut(u32, u32),
+    /// This percentage of its datagrams is lost.
+    Loss(u32),
+    /// Each of its steps takes this much longer.
+    Starvation(u64),
+    /// Its detector declares all other hosts failed.
+    FalseVerdict,
+    /// Its follower claims although the primary is healthy.
+    Takeover,
+    ProcessBlock,
+    ProcessFailure,
+    /// This slice of memory changes by this value, and the flag makes the program crash on that.
+    Damage(usize, u64, bool),
+    Preemption,
+    Departure(Departure),
+    ArbiterCut,
+    ArbiterOutage,
+    ArbiterDataLoss,
+    Exit,
+    Stop,
+}
+
+/// A broken rule, which is simulated outside the node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Defect {
+    ArbiterIgnoresRevision,
+    SealHidesLog,
+    SealHidesGrant,
+    SealIsDropped,
+    VerifierConfirmsAll,
+    FollowerAcknowledgesAll,
+    /// A follower that polls is taken for gone.
+    PollMeansGone,
+    /// The primary takes every copy for an independent execution.
+    CopyIsCertified,
+}
+
+impl Defect {
+    /// Returns whether `message` is delivered.
+    pub fn alter_message(self, message: &mut Message<'_>) -> bool {
+        match (self, &mut message.body) {
+            (Self::SealHidesLog, Body::Sealed(reply)) => reply.log_end = EntryPosition::default(),
+            (Self::SealHidesGrant, Body::Sealed(reply)) => reply.returned_epoch = message.epoch,
+            (Self::SealHidesGrant, Body::Append(append)) => {
+                append.lease.duration_microseconds += Duration::from_millis(100).as_micros() as u32
+            }
+            (Self::SealIsDropped, Body::Seal) => return false,
+            (Self::VerifierConfirmsAll, Body::Acknowledgement(report)) => {
+                report.execution.attested_position =
+                    EntryPosition { epoch: message.epoch, offset: u64::MAX };
+            }
+            (Self::FollowerAcknowledgesAll, Body::Acknowledgement(report)) => {
+                if let LogProgress::Matched { received_offset, has_gap: true } = &mut report.log {
+                    *received_offset = u64::MAX;
+                }
+            }
+            (Self::PollMeansGone, body @ Body::Poll { .. }) => *body = Body::Gone,
+            (Self::CopyIsCertified, Body::Acknowledgement(report)) => {
+                report.execution.process.iter_mut().for_each(|it| it.certification_position = None);
+            }
+            _ => {}
+        }
+        true
+    }
+}
+
+impl Cluster {
+    /// Starts `fault` on `host`. It lasts for `duration`, unless it has no end.
+    pub fn inject_fault(&mut self, host: usize, fault: Fault, duration: u64) {
+        self.trace_event(|| {
+            format!("FAULT {fault:?} on host {host} for {} ms", duration / 1_000_000)
+        });
+        let (now, end, local_now) =
+            (self.now, self.now + duration, self.network.read_clock(host, self.now));
+        let (interval, target) = (Interval { start: now, end }, &mut self.network.hosts[host]);
+        let mut replicas = self.replicas.iter_mut().filter(|replica| replica.host == host);
+        match fault {
+            Fault::Crash => {
+                target.down.extend_to(now, end);
+                (target.restart_count, target.pause) =
+                    (target.restart_count + 1, Interval::default());
+                self.replicas.retain(|replica| replica.host != host);
+            }
+            Fault::Pause => target.pause.extend_to(now, end),
+            Fault::Cut(outgoing_mask, incoming_mask) => {
+                for other in (0..self.parameters.host_count).filter(|other| *other != host) {
+                    if outgoing_mask & 1 << other != 0 {
+                        self.network.cuts[host][other].extend_to(now, end);
+                    }
+                    if incoming_mask & 1 << other != 0 {
+                        self.network.cuts[other][host].extend_to(now, end);
+                    }
+                }
+            }
+            Fault::Loss(percentage) => target.loss = (interval, percentage),
+            Fault::Starvation(delay) => target.starvation = (interval, delay),
+            Fault::FalseVerdict => self.network.false_verdicts[host].fill(interval),
+            Fault::Takeover => replicas.for_each(|it| {
+                it.node.request_takeover(local_now, TakeoverCause::UnreachableForPlayers)
+            }),
+            Fault::ProcessBlock => {
+                replicas.flat_map(|it| &mut it.process).for_each(|it| it.blocked_until = end)
+            }
+            Fault::ProcessFailure => replicas.for_each(|replica| {
+                replica.node.discard_process();
+                if let Some(process) = replica.process.take() {
+                    replica.failed_digests = process.program.digests;
+                }
+            }),
+            Fault::Damage(slice, value, is_fatal) => {
+                if let Some(process) = replicas.find_map(|replica| replica.process.as_mut()) {
+                    process.program.slices[slice] ^= value;
+                    (process.program.is_damaged[slice], process.program.crashes_on_damage) =
+                        (true, is_fatal);
+                    self.drift_count += 1;
+                }
+            }
+            // It leaves only one process that can continue.
+            Fault::Preemption => {
+                (self.next_operation, self.drift_count) =
+                    (Some(Operation::Preempt), self.drift_count + 3)
+            }
+            Fault::Departure(departure) => {
+                replicas.for_each(|it| it.node.set_departure(Some(departure.clone())))
+            }
+            Fault::ArbiterCut => target.arbiter_cut.extend_to(now, end),
+            Fault::ArbiterOutage => self.arbiter.down_until = self.arbiter.down_until.max(end),
+            Fault::ArbiterDataLoss => {
+                self.arbiter.lose_content();
+                self.replicas.iter_mut().for_each(|replica| replica.node.request_record());
+            }
+            Fault::Exit => self.next_operation = Some(Operation::Exit),
+            Fault::Stop => {
+                replicas.for_each(|replica| replica.node.set_end_request(local_now, true))
+            }
+        }
+        for time in [now, now + SUSPICION_TIMEOUT, now + FAILURE_TIMEOUT, end] {
+            self.wake_hosts(time);
+        }
+    }
+}

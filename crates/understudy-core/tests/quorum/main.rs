@@ -1,0 +1,12 @@
+//! Runs `quorum::Node` in a seeded in-memory cluster, with checks that share no code with it.
+
+mod arbiter;
+mod checker;
+mod cluster;
+mod cost;
+mod driver;
+mod faults;
+mod network;
+mod program;
+mod scenarios;
+mod search;

@@ -1,0 +1,336 @@
+//! One fault at a time, with the outcome and the freeze that the design promises.
+
+use understudy_core::quorum::{Activity, End};
+use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::replication::{Configuration, Departure};
+
+use crate::cluster::{Cluster, Parameters};
+use crate::driver::TICK_INTERVAL;
+use crate::faults::Fault;
+use crate::network::{FAILURE_TIMEOUT, MILLISECOND, SECOND, get_host_index};
+
+const FOREVER: u64 = 10_000 * SECOND;
+
+/// One tick and the failure timeout, then a claim of up to 15 ms and the seal.
+const TAKEOVER_FREEZE: u64 = TICK_INTERVAL + FAILURE_TIMEOUT + 20 * MILLISECOND;
+
+/// Runs `scenario` under several seeds on a settled match, and checks that no promise is violated.
+fn run_scenario(member_count: usize, scenario: impl Fn(&mut Cluster)) {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, Parameters { member_count, ..Parameters::default() });
+        wait_until_settled(&mut cluster, 5 * SECOND);
+        cluster.run_for(2 * SECOND + seed * 7 * MILLISECOND);
+        cluster.checker.send_times.drain(..cluster.checker.send_times.len() - 1);
+        (cluster.snapshot_count, cluster.arbiter.write_count) = (0, 0);
+        scenario(&mut cluster);
+        assert_eq!(cluster.checker.violation, None);
+    }
+}
+
+#[track_caller]
+fn wait_until_settled(cluster: &mut Cluster, timeout: u64) {
+    assert!(cluster.run_until(timeout, Cluster::is_settled), "{:?}", cluster.checker.violation);
+}
+
+#[track_caller]
+fn assert_freeze(cluster: &Cluster, limit: u64) {
+    let freeze = cluster.checker.measure_freeze(cluster.now);
+    assert!(freeze <= limit, "the freeze is {} microseconds", freeze / 1_000);
+}
+
+fn get_record(cluster: &Cluster) -> &Configuration {
+    cluster.arbiter.get_configuration().unwrap()
+}
+
+/// Returns the hosts of the primary, the backup and the lazy followers.
+fn list_hosts(cluster: &Cluster) -> Vec<usize> {
+    let backup = cluster.find_primary().unwrap().node.get_backup();
+    let mut members = get_record(cluster).members.clone();
+    members[1..].sort_by_key(|member| Some(member.replica) != backup);
+    members.iter().map(|member| get_host_index(member.host.agent)).collect()
+}
+
+/// Injects `fault` into the member at `index` of `list_hosts`, and returns its host.
+fn inject_fault(cluster: &mut Cluster, index: usize, fault: Fault, duration: u64) -> usize {
+    let host = list_hosts(cluster)[index];
+    cluster.inject_fault(host, fault, duration);
+    host
+}
+
+#[test]
+fn crash_of_the_primary_takes_one_claim_and_no_copy_before_output_resumes() {
+    for member_count in [4, 3] {
+        run_scenario(member_count, |cluster| {
+            inject_fault(cluster, 0, Fault::Crash, FOREVER);
+            cluster.run_for(SECOND);
+            // Three members must first remove the old primary.
+            let claim_count = if member_count == 4 { 1 } else { 2 };
+            assert_freeze(cluster, TAKEOVER_FREEZE + (claim_count - 1) * 15 * MILLISECOND);
+            assert_eq!(get_record(cluster).epoch.0, 2);
+            wait_until_settled(cluster, 8 * SECOND);
+            assert_eq!(cluster.snapshot_count, 1);
+        });
+    }
+}
+
+#[test]
+fn any_two_members_can_crash_at_once() {
+    for (member_count, first, second) in
+        [(4, 0, 1), (4, 0, 3), (4, 1, 2), (4, 2, 3), (3, 0, 1), (3, 0, 2), (3, 1, 2)]
+    {
+        run_scenario(member_count, |cluster| {
+            let hosts = list_hosts(cluster);
+            [first, second]
+                .into_iter()
+                .for_each(|index| cluster.inject_fault(hosts[index], Fault::Crash, FOREVER));
+            cluster.run_for(SECOND);
+            assert_freeze(cluster, TAKEOVER_FREEZE + 70 * MILLISECOND);
+            wait_until_settled(cluster, 3 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn no_fault_of_one_follower_delays_a_tick_even_without_the_arbiter() {
+    let faults = [
+        Fault::Crash,
+        Fault::Pause,
+        Fault::Loss(50),
+        Fault::Starvation(50 * MILLISECOND),
+        Fault::ProcessBlock,
+        Fault::ProcessFailure,
+        Fault::FalseVerdict,
+        Fault::Damage(0, 1, false),
+    ];
+    for (fault, index) in faults.iter().flat_map(|fault| [(fault, 1), (fault, 2)]) {
+        println!("{fault:?} of member {index}");
+        run_scenario(4, |cluster| {
+            inject_fault(cluster, 0, Fault::ArbiterOutage, 7 * SECOND);
+            inject_fault(cluster, index, fault.clone(), 7 * SECOND);
+            cluster.run_for(7 * SECOND);
+            assert_freeze(cluster, TICK_INTERVAL + 5 * MILLISECOND);
+            wait_until_settled(cluster, 8 * SECOND);
+            assert_eq!(get_record(cluster).epoch.0, 1);
+        });
+    }
+}
+
+#[test]
+fn a_paused_member_rejoins_from_the_log() {
+    for (index, duration, expected_write_count) in
+        [(0, 2 * SECOND, 1), (1, 2 * SECOND, 0), (2, 10 * SECOND, 2)]
+    {
+        run_scenario(4, |cluster| {
+            (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+            inject_fault(cluster, index, Fault::Pause, duration);
+            cluster.run_for(duration);
+            wait_until_settled(cluster, SECOND / 2);
+            assert_eq!(
+                (cluster.snapshot_count, cluster.arbiter.write_count),
+                (0, expected_write_count)
+            );
+        });
+    }
+}
+
+#[test]
+fn a_false_verdict_during_an_outage_of_the_arbiter_costs_nothing() {
+    run_scenario(2, |cluster| {
+        inject_fault(cluster, 0, Fault::ArbiterOutage, 2 * SECOND);
+        inject_fault(cluster, 1, Fault::FalseVerdict, SECOND);
+        cluster.run_for(4 * SECOND);
+        assert_freeze(cluster, TICK_INTERVAL + MILLISECOND);
+        assert_eq!(cluster.arbiter.write_count, 0);
+    });
+}
+
+#[test]
+fn a_takeover_is_quick_although_a_survivor_loses_packets() {
+    run_scenario(4, |cluster| {
+        inject_fault(cluster, 1, Fault::Loss(30), 5 * SECOND);
+        inject_fault(cluster, 0, Fault::Crash, FOREVER);
+        cluster.run_for(5 * SECOND);
+        assert_freeze(cluster, 500 * MILLISECOND);
+    });
+}
+
+#[test]
+fn a_slow_or_hung_primary_hands_over() {
+    for fault in [
+        Fault::Starvation(80 * MILLISECOND),
+        Fault::Loss(70),
+        Fault::ProcessBlock,
+        Fault::ProcessFailure,
+    ] {
+        println!("{fault:?}");
+        run_scenario(4, |cluster| {
+            let host = inject_fault(cluster, 0, fault.clone(), FOREVER);
+            cluster.run_for(3 * SECOND);
+            assert_ne!(list_hosts(cluster)[0], host);
+            assert_eq!(get_record(cluster).epoch.0, 2);
+            assert_freeze(cluster, 500 * MILLISECOND);
+        });
+    }
+}
+
+#[test]
+fn a_primary_stays_if_all_hosts_are_equally_slow() {
+    run_scenario(4, |cluster| {
+        (0..7).for_each(|host| {
+            cluster.inject_fault(host, Fault::Starvation(30 * MILLISECOND), FOREVER)
+        });
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.arbiter.write_count, 0);
+    });
+}
+
+#[test]
+fn a_member_moves_to_the_named_host_within_one_late_tick() {
+    for (member_count, index) in [(4, 0), (4, 1), (4, 3), (3, 0), (2, 0), (2, 1)] {
+        run_scenario(member_count, |cluster| {
+            let target = (0..).find(|host| !list_hosts(cluster).contains(host)).unwrap();
+            let departure = Departure::Migration(Some(format!("host-{target}")));
+            let host = inject_fault(cluster, index, Fault::Departure(departure), 0);
+            cluster.run_for(2 * SECOND);
+            wait_until_settled(cluster, 0);
+            assert!(list_hosts(cluster).contains(&target) && !list_hosts(cluster).contains(&host));
+            assert_eq!(
+                (get_record(cluster).cause, cluster.snapshot_count),
+                (ReconfigurationCause::Migration, 1)
+            );
+            assert_freeze(cluster, 50 * MILLISECOND);
+        });
+    }
+}
+
+#[test]
+fn a_drain_without_a_free_host_shrinks_the_match_to_two_members_at_least() {
+    run_scenario(4, |cluster| {
+        (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+        for expected_count in [3, 2, 2] {
+            inject_fault(cluster, 0, Fault::Departure(Departure::Drain), 0);
+            cluster.run_for(2 * SECOND);
+            assert_eq!(
+                (cluster.replicas.len(), get_record(cluster).members.len()),
+                (expected_count, expected_count)
+            );
+        }
+        assert_freeze(cluster, 50 * MILLISECOND);
+    });
+}
+
+#[test]
+fn a_damaged_primary_loses_although_the_deciding_member_pauses_for_14_seconds() {
+    for slice in [0, 2] {
+        run_scenario(3, |cluster| {
+            cluster.checker.expects_intact_output = true;
+            inject_fault(cluster, 2, Fault::Pause, 14 * SECOND);
+            (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+            inject_fault(cluster, 0, Fault::Damage(slice, 1, false), 0);
+            cluster.run_for(16 * SECOND);
+            wait_until_settled(cluster, 10 * SECOND);
+            let counts = get_record(cluster).counts;
+            assert!(counts.drift_count > 0 && counts.undecided_count == 0, "{counts:?}");
+        });
+    }
+}
+
+#[test]
+fn one_result_against_one_is_recorded_as_undecided_before_any_release() {
+    for (index, is_fatal, expected_epoch) in [(0, false, 1), (1, false, 1), (0, true, 2)] {
+        run_scenario(2, |cluster| {
+            inject_fault(cluster, 0, Fault::ArbiterOutage, SECOND);
+            inject_fault(cluster, index, Fault::Damage(0, 1, is_fatal), 0);
+            cluster.run_for(SECOND);
+            assert!(cluster.checker.send_times.len() <= 2 && cluster.snapshot_count == 0);
+            wait_until_settled(cluster, 3 * SECOND);
+            let record = get_record(cluster);
+            assert_eq!((record.counts.undecided_count, record.epoch.0), (1, expected_epoch));
+        });
+    }
+}
+
+#[test]
+fn a_preemption_takes_one_foreground_copy_and_no_claim_before_output_resumes() {
+    run_scenario(4, |cluster| {
+        inject_fault(cluster, 0, Fault::ArbiterOutage, SECOND);
+        inject_fault(cluster, 0, Fault::Preemption, 0);
+        cluster.run_for(SECOND);
+        // The copy takes up to 40 ms.
+        assert_freeze(cluster, TICK_INTERVAL + 42 * MILLISECOND);
+        wait_until_settled(cluster, 3 * SECOND);
+        let counts = get_record(cluster).counts;
+        assert_eq!(
+            (counts.preemption_count, counts.undecided_count, cluster.snapshot_count),
+            (1, 0, 3)
+        );
+    });
+}
+
+#[test]
+fn the_primary_restores_a_lost_record_in_a_new_generation() {
+    run_scenario(4, |cluster| {
+        inject_fault(cluster, 3, Fault::Crash, FOREVER);
+        inject_fault(cluster, 0, Fault::ArbiterDataLoss, 0);
+        cluster.run_for(SECOND);
+        assert_eq!(get_record(cluster).epoch.get_generation(), 1);
+        assert_freeze(cluster, TICK_INTERVAL + 5 * MILLISECOND);
+        inject_fault(cluster, 0, Fault::Crash, FOREVER);
+        cluster.run_for(SECOND);
+        wait_until_settled(cluster, 3 * SECOND);
+    });
+}
+
+#[test]
+fn followers_never_claim_on_an_arbiter_that_has_lost_the_record() {
+    run_scenario(4, |cluster| {
+        let host = inject_fault(cluster, 0, Fault::Crash, FOREVER);
+        cluster.inject_fault(host, Fault::ArbiterDataLoss, 0);
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.arbiter.record.is_none());
+        let is_suspecting = |activity| matches!(activity, Activity::Suspecting(_));
+        assert_eq!(
+            cluster.replicas.iter().filter(|it| is_suspecting(it.node.get_activity())).count(),
+            3
+        );
+    });
+}
+
+#[test]
+fn each_end_is_recorded_and_completes_all_replicas() {
+    type Case = (&'static [usize], u64, Option<(usize, Fault)>, fn(End) -> bool);
+    // The members that crash and for how long, a further fault, and the expected end.
+    let cases: [Case; 5] = [
+        (&[], 0, Some((0, Fault::Exit)), |end| matches!(end, End::Exit(_))),
+        (&[], 0, Some((0, Fault::Stop)), |end| matches!(end, End::Stop(_))),
+        (&[0], FOREVER, Some((2, Fault::Stop)), |end| matches!(end, End::Stop(_))),
+        (&[0, 1, 2], FOREVER, Some((3, Fault::Stop)), |end| end == End::ForcedStop),
+        (&[0, 1, 2], SECOND, None, |end| end == End::Loss),
+    ];
+    for (crashed_indexes, duration, fault, is_expected) in cases {
+        run_scenario(4, |cluster| {
+            let hosts = list_hosts(cluster);
+            crashed_indexes
+                .iter()
+                .for_each(|index| cluster.inject_fault(hosts[*index], Fault::Crash, duration));
+            fault
+                .iter()
+                .for_each(|(index, fault)| cluster.inject_fault(hosts[*index], fault.clone(), 0));
+            assert!(cluster.run_until(12 * SECOND, |cluster| cluster.replicas.is_empty()));
+            assert!(is_expected(cluster.get_end().unwrap()), "{:?}", cluster.get_end());
+        });
+    }
+}
+
+#[test]
+fn a_primary_that_alone_survives_of_four_resumes_after_a_copy() {
+    run_scenario(4, |cluster| {
+        list_hosts(cluster)[1..]
+            .iter()
+            .for_each(|host| cluster.inject_fault(*host, Fault::Crash, FOREVER));
+        cluster.run_for(SECOND);
+        wait_until_settled(cluster, 3 * SECOND);
+        assert_freeze(cluster, 200 * MILLISECOND);
+    });
+}

@@ -1,0 +1,248 @@
+//! Random faults under seeds. `QUORUM_SEEDS=START..END` runs other seeds than those of CI, and
+//! `QUORUM_TRACE=MILLISECONDS` prints their events from that time on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use understudy_core::quorum::{Activity, End};
+use understudy_protocol::replication::Departure;
+
+use crate::checker::Violation;
+use crate::cluster::{Cluster, Parameters};
+use crate::faults::{Defect, Fault};
+use crate::network::{MICROSECOND, MILLISECOND, SECOND, get_host_index};
+use crate::program::SLICE_COUNT;
+
+/// It exceeds the longest delay of a repair.
+const RECOVERY_TIMEOUT: u64 = 400 * SECOND;
+
+const FAULT_KIND_COUNT: u32 = 17;
+
+/// How a run ends without a violation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Settled,
+    Ended,
+    Lost,
+    /// The arbiter has lost the record, and no primary had a commit quorum.
+    NeedsOperator,
+}
+
+fn generate_parameters(random: &mut fastrand::Rng, defect: Option<Defect>) -> Parameters {
+    let member_count = [2, 3, 4, 4, 4][random.usize(..5)];
+    let mut choose_percentage = |limit| if random.bool() { random.u32(..=limit) } else { 0 };
+    let [loss_percentage, duplication_percentage, delay_percentage] =
+        [15, 10, 20].map(&mut choose_percentage);
+    Parameters {
+        host_count: member_count + random.usize(1..=3),
+        member_count,
+        latency: (50 * MICROSECOND) << random.u32(..8),
+        loss_percentage,
+        duplication_percentage,
+        delay_percentage,
+        step_duration: (20 * MICROSECOND) << random.u32(..9),
+        max_record_bytes: [0, 300, 300, 3_000, 30_000][random.usize(..5)],
+        defect,
+        ..Parameters::default()
+    }
+}
+
+fn generate_fault(random: &mut fastrand::Rng, kind: u32) -> Fault {
+    match kind {
+        0 => Fault::Crash,
+        1 => Fault::Pause,
+        2 => Fault::Cut(u32::MAX, u32::MAX),
+        3 => Fault::Cut(random.u32(..), random.u32(..) * u32::from(random.bool())),
+        4 => Fault::Loss(random.u32(10..90)),
+        5 => Fault::Starvation(random.u64(1..100) * MILLISECOND),
+        6 => Fault::FalseVerdict,
+        7 => Fault::Takeover,
+        8 => Fault::ProcessBlock,
+        9 => Fault::ProcessFailure,
+        // Two processes often get equal damage.
+        10 => Fault::Damage(
+            random.usize(..2 * SLICE_COUNT).saturating_sub(SLICE_COUNT),
+            random.u64(1..4),
+            random.u32(..4) == 0,
+        ),
+        11 => Fault::Preemption,
+        12 => {
+            let host_name = format!("host-{}", random.usize(..3));
+            let departures = [
+                Departure::Drain,
+                Departure::Eviction,
+                Departure::Migration(None),
+                Departure::Migration(Some(host_name)),
+            ];
+            Fault::Departure(random.choice(departures).unwrap())
+        }
+        13 => Fault::ArbiterCut,
+        14 => Fault::ArbiterOutage,
+        15 => Fault::ArbiterDataLoss,
+        _ => {
+            [Fault::Exit, Fault::Stop, Fault::Takeover, Fault::Takeover][random.usize(..4)].clone()
+        }
+    }
+}
+
+/// Prefers the hosts of replicas, and among them that of the primary.
+fn choose_host(cluster: &Cluster, random: &mut fastrand::Rng) -> usize {
+    let replica = if random.u32(..3) == 0 {
+        cluster.find_primary()
+    } else {
+        random.choice(&cluster.replicas)
+    };
+    replica.map_or(0, |replica| replica.host)
+}
+
+/// Ends all faults, and checks that the match gets all its copies or ends.
+fn check_recovery(cluster: &mut Cluster) -> Outcome {
+    let parameters = &mut cluster.parameters;
+    (parameters.loss_percentage, parameters.delay_percentage) = (0, 0);
+    cluster.replicas.iter_mut().for_each(|replica| replica.node.set_departure(None));
+    cluster
+        .run_until(RECOVERY_TIMEOUT, |cluster| cluster.is_settled() || cluster.replicas.is_empty());
+    let is_releasing = |activity| matches!(activity, Activity::Settled | Activity::Repairing);
+    let has_primary =
+        cluster.replicas.iter().any(|replica| is_releasing(replica.node.get_activity()));
+    let has_member = (cluster.arbiter.get_configuration().iter().flat_map(|it| &it.members))
+        .any(|member| cluster.find_index(member.replica).is_some());
+    let (outcome, is_complete) = match cluster.get_end() {
+        Some(End::Loss) => (Outcome::Lost, cluster.replicas.is_empty()),
+        Some(_) => (Outcome::Ended, cluster.replicas.is_empty()),
+        None if cluster.arbiter.record.is_none() => (Outcome::NeedsOperator, !has_primary),
+        // An agent records this loss, since no member is left to do so.
+        None if !has_member => (Outcome::Lost, cluster.replicas.is_empty()),
+        None => (Outcome::Settled, cluster.is_settled()),
+    };
+    if !is_complete {
+        cluster.trace_event(|| {
+            format!("{:#?}", Vec::from_iter(cluster.replicas.iter().map(|it| &it.node)))
+        });
+    }
+    cluster.checker.require(is_complete, Violation::NoProgress);
+    outcome
+}
+
+/// Injects a random subset of all kinds of faults, without regard to what the match can survive.
+fn inject_any_faults(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    cluster.run_until(10 * SECOND, |cluster| cluster.arbiter.record.is_some());
+    cluster.run_for(random.u64(..2 * SECOND));
+    let kinds: Vec<_> = (0..random.u32(1..=6)).map(|_| random.u32(..FAULT_KIND_COUNT)).collect();
+    for _ in 0..random.u32(1..16) {
+        let kind = kinds[random.usize(..kinds.len())];
+        let (host, fault) = (choose_host(cluster, random), generate_fault(random, kind));
+        cluster.inject_fault(host, fault, random.u64(..8 * SECOND) >> random.u32(..9));
+        cluster.run_for(random.u64(..2 * SECOND) >> random.u32(..12));
+    }
+}
+
+/// Crashes two members at almost one time, during other faults. No more ever fail than P6 allows.
+fn inject_double_crash(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    cluster.run_until(RECOVERY_TIMEOUT, Cluster::is_settled);
+    cluster.inject_fault(
+        random.usize(..cluster.parameters.host_count),
+        Fault::Loss(random.u32(..60)),
+        SECOND,
+    );
+    cluster.run_for(random.u64(..SECOND));
+    let Some(members) = cluster.arbiter.get_configuration().map(|it| it.members.clone()) else {
+        return;
+    };
+    let has_processes = members.iter().all(|it| {
+        cluster.find_index(it.replica).is_some_and(|it| cluster.replicas[it].process.is_some())
+    });
+    let crash_count =
+        if has_processes && cluster.is_settled() { members.len().min(3) - 1 } else { 0 };
+    let mut hosts: Vec<_> =
+        members.iter().map(|member| get_host_index(member.host.agent)).collect();
+    random.shuffle(&mut hosts);
+    for &host in &hosts[..crash_count] {
+        cluster.inject_fault(host, Fault::Crash, random.u64(SECOND..10 * SECOND));
+        cluster.run_for(random.u64(..2 * MILLISECOND));
+    }
+}
+
+/// Damages a minority in different ways, while the intact members pause for less than a vote.
+fn inject_minority_damage(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    (cluster.parameters.loss_percentage, cluster.parameters.delay_percentage) = (0, 0);
+    cluster.run_until(RECOVERY_TIMEOUT, Cluster::is_settled);
+    let mut hosts: Vec<_> = cluster.replicas.iter().map(|replica| replica.host).collect();
+    random.shuffle(&mut hosts);
+    cluster.checker.expects_intact_output = true;
+    let damaged_count = random.usize(..=hosts.len().saturating_sub(2));
+    for &host in &hosts[..damaged_count] {
+        let slice = random.usize(..SLICE_COUNT) * usize::from(random.bool());
+        cluster.inject_fault(host, Fault::Damage(slice, random.u64(1..), random.bool()), 0);
+    }
+    cluster.run_for(random.u64(..SECOND) >> random.u32(..8));
+    let fault = [
+        Fault::Pause,
+        Fault::ProcessBlock,
+        Fault::Takeover,
+        Fault::Departure(Departure::Migration(None)),
+    ];
+    let fault = random.choice(fault).filter(|_| hosts.len() > 2).unwrap_or(Fault::Takeover);
+    cluster.inject_fault(hosts[random.usize(..hosts.len())], fault, random.u64(..2 * SECOND));
+    cluster.run_for(6 * SECOND);
+}
+
+fn run_seed(seed: u64, defect: Option<Defect>) -> Result<Outcome, Violation> {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut cluster = Cluster::new(random.u64(..), generate_parameters(&mut random, defect));
+    cluster.trace_event(|| format!("{:?}", cluster.parameters));
+    let (inject_faults, must_survive): (fn(&mut _, &mut _), _) = match seed % 8 {
+        0 => (inject_double_crash, true),
+        1 => (inject_minority_damage, true),
+        _ => (inject_any_faults, false),
+    };
+    inject_faults(&mut cluster, &mut random);
+    let outcome = check_recovery(&mut cluster);
+    cluster.checker.require(!must_survive || outcome == Outcome::Settled, Violation::AvoidableLoss);
+    cluster.checker.violation.map_or(Ok(outcome), Err)
+}
+
+fn get_seeds(default_seeds: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("QUORUM_SEEDS") else { return default_seeds };
+    let (start, end) = text.split_once("..").expect("QUORUM_SEEDS is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_faults_violate_no_promise() {
+    let (mut outcome_counts, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
+    for seed in get_seeds(0..600) {
+        match catch_unwind(|| run_seed(seed, None)) {
+            Ok(Ok(outcome)) => *outcome_counts.entry(outcome).or_default() += 1,
+            Ok(Err(violation)) => failures.push(format!("seed {seed}: {violation:?}")),
+            Err(_) => failures.push(format!("seed {seed}: panic")),
+        }
+        if failures.len() >= 20 {
+            break;
+        }
+    }
+    println!("{outcome_counts:?}");
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn each_check_finds_a_planted_defect() {
+    for (defect, expected) in [
+        (Defect::SealHidesLog, Violation::Fork),
+        (Defect::SealHidesLog, Violation::LostOutput),
+        (Defect::SealHidesGrant, Violation::TwoSenders),
+        (Defect::ArbiterIgnoresRevision, Violation::TwoSenders),
+        (Defect::VerifierConfirmsAll, Violation::Unverified),
+        (Defect::CopyIsCertified, Violation::DamagedOutput),
+        (Defect::PollMeansGone, Violation::AvoidableLoss),
+        (Defect::FollowerAcknowledgesAll, Violation::NoProgress),
+        (Defect::SealIsDropped, Violation::NoProgress),
+    ] {
+        // An assertion of the node may find the defect first.
+        let is_found = |seed: &u64| matches!(catch_unwind(|| run_seed(*seed, Some(defect))), Ok(Err(it)) if it == expected);
+        let seed = (0..3_000).find(is_found);
+        println!("{defect:?} causes {expected:?} under seed {seed:?}");
+        assert!(seed.is_some(), "{defect:?} causes no {expected:?}");
+    }
+}
