@@ -33,10 +33,10 @@ finished rules 8 and 9. A digest entry is **binding** until it is void. The last
 | 17 | Output leaves once a digest entry has committed, and the verifier that it names has confirmed it | `ReleaseUnverified`, `ReleaseBeforeDigestCommit` |
 | 18 | An adopted digest entry binds the successor. It is void if its author never released it, or its verifier never confirmed it | `IgnoreAdoptedDigests`, `NeverVoid`, `VoidByMajority` |
 | 19 | A process that ran a dropped record is discarded | `KeepProcess` |
-| 20 | A process that has reproduced a binding entry of its own log loads only a snapshot with that result | `OverwriteReproduced` |
+| 20 | A process that has reproduced a binding entry of its own log loads only a snapshot with that result. So does one that has confirmed an entry of an earlier epoch, until the start entry and the voids of its primary are committed | `OverwriteReproduced`, `OverwriteBeforeVoidCommits` |
 | 21 | A snapshot is used once a second replica has matched it | `CopyUncertified` |
 | 22 | In a dispute the first two equal digests win, but never against an adopted binding entry | `OutvoteAdoptedDigest` |
-| 23 | Otherwise all members must have reported or timed out. Then one of two preempted members wins, or else the primary. It is copied once it has reproduced its binding entries, and the match is marked as undecided | `DecideOnTwoPreemptions`, `DecideOnTie`, `CopyBeforeReproducing` |
+| 23 | Otherwise all members must have reported or timed out. Then one of two preempted members wins, or else the primary. It is copied, and the match is marked as undecided | `DecideOnTwoPreemptions`, `DecideOnTie` |
 | 37 | A change of members needs the primary and a follower of the new set to have reproduced the binding entries. Voids count like the start entry in rule 11. During the change, a verifier is in both sets | `ChangeByUnverifiedPrimary`, `ChangeWithoutVerifiedFollower`, `ChangeBeforeVoidIsHeld`, `VerifyOnLeavingMember`, `VerifyOnLearner` |
 | 38 | A replica reports for rule 18 once it has left the epoch of the entry, and remembers for each epoch, across snapshots, what it confirmed or released. The reports of the sealed members take effect with the start entry | `VoidWithoutSeal`, `ForgetConfirmations`, `ReportLatestEpochOnly`, `VoidAfterStartEntry` |
 | 40 | The rank that rule 9 gives a log never decreases. A replica drops a suffix only together with entries that raise it | `LowerRank` |
@@ -76,8 +76,11 @@ and overwrites A in an undecided vote. P takes over again, replicates its old en
 **Rule 20 protected too little.** It covered a process that had confirmed or released a step. The follower on which rule 37 relies may have done neither, so the rule now looks at
 the log of the process, and needs no flag.
 
-**I wrongly removed a condition of rule 23.** With three members, or two epochs, no violation follows if a primary is copied before it has reproduced its binding entries, so I called that needless. With four members and three epochs,
-a damaged successor copies itself to a lazy follower, and the two certify each other and overwrite the verifier. Small bounds prove little about a rule that seems needless.
+**Then it protected too little again,** which only four members and three epochs show. A confirms an entry of P. P takes over, and voids it on its own report. A receives that log and is overwritten.
+B and C, which never received the void, take over with the entry. If P crashes now, nobody can void or reproduce it. So a verifier keeps its result until the void is committed.
+
+**One condition changed its status twice:** that a primary is copied only after it has reproduced its binding entries. The bounds of CI found no violation without it, so I called it needless. The larger bounds found one, so I restored it.
+That trace also overwrote a verifier early, and with the extended rule 20 the larger bounds pass without the condition. The model omits it. Production keeps it, since it costs nothing and a bounded search has been wrong about it once.
 
 **Three rules came from reading the production code,** which does in several steps what the models did in one. Each was added to a model, and failed there.
 

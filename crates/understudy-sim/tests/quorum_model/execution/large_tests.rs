@@ -33,7 +33,6 @@ fn drift_with_takeovers_and_changes_keeps_all_properties() {
         create_model(4, 2, 2, 1, 2),
         create_model(3, 3, 3, 2, 1),
         create_model(4, 4, 3, 1, 0),
-        Execution { has_undecided_votes: false, ..create_model(4, 4, 3, 2, 0) },
         Execution { max_drift_count: 2, ..create_model(4, 4, 2, 2, 0) },
         Execution { max_drift_count: 2, ..create_model(4, 4, 2, 1, 1) },
     ] {
@@ -64,10 +63,16 @@ fn report_of_only_the_latest_epoch_breaks_p6() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn undecided_copy_before_reproducing_breaks_p6() {
-    let mutation = Some(Mutation::CopyBeforeReproducing);
+fn overwriting_a_verifier_before_the_void_commits_breaks_p6() {
+    let mutation = Some(Mutation::OverwriteBeforeVoidCommits);
     assert_violation(
         Execution { mutation, ..create_model(4, 4, 3, 1, 0) },
         Violation::Unrecoverable,
     );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_digest_entries_in_three_epochs_keep_all_properties() {
+    assert_no_violation(Execution { has_undecided_votes: false, ..create_model(4, 4, 3, 2, 0) });
 }

@@ -16,13 +16,14 @@ pub enum Mutation {
     KeepProcess,
     /// Rule 20: a process that has reproduced a binding digest is overwritten by another result.
     OverwriteReproduced,
+    /// Rule 20: a verifier is overwritten before the void of the entry that it has confirmed is committed.
+    OverwriteBeforeVoidCommits,
     /// Rule 21: a snapshot is used although no second replica has matched it.
     CopyUncertified,
 
     /// Rule 22: two equal results keep a primary that has reproduced an adopted digest from being copied.
     OutvoteAdoptedDigest,
-    /// Rule 23: a primary that has not reproduced its binding digests wins an undecided vote.
-    CopyBeforeReproducing,
+
     /// Rule 37: a change needs no follower that has reproduced the binding digests.
     ChangeWithoutVerifiedFollower,
     /// Rule 37: a primary that has not reproduced the binding digests changes the members.

@@ -5,6 +5,24 @@ use super::state::{Log, Process, Replica, State};
 use super::{Action, Execution};
 use crate::search::Emit;
 
+/// Returns whether `replica` has the result of an entry that it has confirmed in an earlier epoch, and that
+/// a takeover can still adopt. Only the author could void that entry then.
+fn may_need_result(state: &State, replica: usize) -> bool {
+    let follower = &state.replicas[replica];
+    let epoch = &state.epochs[state.get_accepted_epoch(replica)];
+    let is_takeover_committed = !epoch.members.is_empty()
+        && epoch.takeover_holders.contains_replica(replica)
+        && epoch.takeover_holders.is_commit_quorum(epoch.members)
+        && epoch.takeover_holders.is_commit_quorum(epoch.proposed_members);
+    !is_takeover_committed
+        && state.entries.iter().any(|entry| {
+            entry.is_confirmed
+                && entry.verifier.contains_replica(replica)
+                && entry.epoch < follower.accepted_epoch
+                && follower.get_digest() == Some(entry.digest)
+        })
+}
+
 impl Execution {
     /// Rule 19.
     pub(super) fn install_log(&self, replica: &mut Replica, log: Log) {
@@ -45,10 +63,7 @@ impl Execution {
                 continue;
             };
             // Rule 23.
-            let may_win_undecided = self.has_undecided_votes
-                && state.is_primary(source)
-                && (state.has_reproduced(source, state.replicas[source].log)
-                    || self.has_mutation(Mutation::CopyBeforeReproducing));
+            let may_win_undecided = self.has_undecided_votes && state.is_primary(source);
             for replica in (0..self.replica_count).filter(|&replica| replica != source) {
                 let Some(mut next) = self.load_snapshot(state, replica, snapshot) else { continue };
                 // Rule 21.
@@ -86,7 +101,10 @@ impl Execution {
             state.has_reproduced(replica, log) && !next.has_reproduced(replica, log);
         let is_refused = state.is_primary(replica)
             || snapshot.executed_record.is_some_and(|record| Some(record) != log.record)
-            || (destroys_result && !self.has_mutation(Mutation::OverwriteReproduced));
+            || (destroys_result && !self.has_mutation(Mutation::OverwriteReproduced))
+            || (may_need_result(state, replica)
+                && snapshot.get_digest() != state.replicas[replica].get_digest()
+                && !self.has_mutation(Mutation::OverwriteBeforeVoidCommits));
         (!is_refused).then_some(next)
     }
 }
