@@ -2,6 +2,7 @@
 
 import json
 import random
+import struct
 import subprocess
 import sys
 import time
@@ -21,6 +22,26 @@ from recording_backend import BACKEND_PORT, Backend
 MATCH_PROFILES = ((8, 125), (1, 20), (32, 30), (2, 20), (1, 10), (4, 10))
 # The documented 3 s after the exit, and 1 s for the exit itself and the arbiter write.
 END_LIMIT_SECONDS = 4
+
+
+def read_console_chunks(directory: Path) -> bytes:
+    """Returns the output in the chunk files of a match directory, up to its first gap."""
+    header, chunks = struct.Struct("<4sIQ16x"), []
+    for path in directory.glob("console.*"):
+        data, position = path.read_bytes(), 0
+        while position + header.size <= len(data):
+            magic, length, offset = header.unpack_from(data, position)
+            if magic != b"\xf5RC1":
+                raise RuntimeError(f"{path} has no chunk at position {position}")
+            position += header.size + length
+            chunks.append((offset, data[position - length : position]))
+    if not chunks:
+        raise RuntimeError(f"{directory} has no output")
+    output = bytearray()
+    for offset, payload in sorted(chunks):
+        if offset <= len(output):
+            output[offset : offset + len(payload)] = payload
+    return bytes(output)
 
 
 class Harness:
@@ -219,12 +240,12 @@ class Harness:
             raise RuntimeError(f"not protected and staged after 30 s: {list_unprotected()}")
 
     def record_stored_console(self, name: str, host: str, match_id: str = "*") -> None:
-        """Records the file that `host` serves for `match logs`, even if it cannot answer now.
+        """Records the output that `host` stores for `match logs`, even if it cannot answer now.
 
         `match_id` is required if the host stores several matches.
         """
-        (path,) = self.cluster.get_host_directory(host).glob(f"state/matches/{match_id}/console")
-        self.record.outcomes[name].log_prefixes.append(path.read_text())
+        (directory,) = self.cluster.get_host_directory(host).glob(f"state/results/{match_id}")
+        self.record.outcomes[name].log_prefixes.append(read_console_chunks(directory).decode())
 
     def expect_matches_ended(self) -> None:
         """Requires the state `ended` of every match that is not lost within END_LIMIT_SECONDS."""

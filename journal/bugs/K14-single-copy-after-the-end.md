@@ -33,3 +33,5 @@ the bytes were released before the first failure, so holding new output, or repo
 Only more copies make it less likely, and the spare has one where a third host exists. A download names the missing range.
 
 **Test.** `output_outlives_the_disks_of_both_members_that_fail_before_a_repair`, which is expected to fail.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

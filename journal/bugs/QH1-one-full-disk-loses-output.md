@@ -17,3 +17,5 @@ Found by a further such test. The next repair could be minutes away, so an exit 
 
 **Open.** It does not wait for a disk that still fails, since an agent does not know which ranges the other member has synced, and one failed disk would then block each shutdown as in ZR3.
 Bytes that are queued for a hung disk are not served either. `an_exit_waits_until_a_disk_takes_the_output` is expected to fail.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

@@ -12,3 +12,5 @@
 
 **Open.** A longer pause of all processes that have the files still loses them. A timeout of 10 minutes was tried, and failed `stops_a_match_whose_processes_both_hang`, which requires that a stop frees hung processes.
 `a_final_export_outlasts_a_pause_of_5_minutes` is expected to fail.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

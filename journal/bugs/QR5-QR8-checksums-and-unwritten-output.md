@@ -15,3 +15,5 @@ The verification adds up to 3 s to an exit, or 6 s if unsaved final files make i
 
 **Open: the rest of QR8.** Segments that the 3 s do not reach lose their checksums unverified, since keeping them would bring back ZO5.
 `damage_is_detected_after_the_verification_of_an_exit_has_timed_out` is expected to fail. The verification reads through the page cache, so it also misses damage beneath cached pages.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

@@ -22,3 +22,5 @@ match, one of which contradicts its output. The download fails instead until the
 `a_stop_within_a_step_keeps_the_files_after_the_death_of_the_backup`, `a_third_host_copies_the_results_of_an_aborted_match`. `stops_a_match_that_has_no_host_for_its_repair` has its original assertion again, and also requires that the files lack the exit.
 
 **Cost.** A signal takes one more round trip between the members.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

@@ -1,4 +1,4 @@
-# WH3: the files of an aborted match have steps that its output lacks (open)
+# WH3: the files of an aborted match have steps that its output lacks
 
 **Found by** an independent check of a record of clients' requests, run by a model.
 
@@ -13,4 +13,4 @@
 | Refuse the output until the primary returns | Its host may never return, and the backup has all that players saw |
 | Record a loss | A lost match has no files either |
 
-**Test.** `cases/history/aborted_files_exceed_output.py` is expected to fail.
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

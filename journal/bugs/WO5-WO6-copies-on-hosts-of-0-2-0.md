@@ -15,3 +15,5 @@ and modification times without their fractions (WO6).
 Refusing it was rejected: the only copy of the files would be retired with the host.
 An upgraded agent asks such a host last, so it serves the truncated times only if no exact copy is available (`a_download_prefers_a_copy_that_keeps_modification_times`).
 `a_drain_never_uses_a_host_that_truncates_modification_times` is expected to fail. It shows that choice with a host record of 0.2.0, and runs no old agent.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

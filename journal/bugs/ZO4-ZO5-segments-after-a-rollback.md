@@ -26,3 +26,5 @@ They are kept if all checksums match and no byte is zero, since a disk that is d
 
 **Open.** After a reboot, and for recordings, nothing tells those bytes from damage. Keeping them would bring back R2, which served wrong bytes; now a download names the gap if no other copy fills it.
 `bytes_that_release_0_2_0_appends_after_a_crash_of_the_host_are_kept` is expected to fail.
+
+**Closed** by the redesign in [results.md](../results.md), which has deleted the code and the tests that this page names.

@@ -9,12 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_operator::config::HostLimits;
-use understudy_protocol::compatibility::is_second_release_or_earlier;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostRecord, MatchRecord};
 use understudy_protocol::time::HostTime;
+use understudy_results::list_holders;
 
-use crate::api::list_holders;
 use crate::clock::{read_host_time, read_wall_time};
 
 /// After this time the wall clock alone decides, since a longer retention may exceed every run of an agent.
@@ -22,9 +21,6 @@ const MAX_OBSERVATION_TIME: Duration = Duration::from_hours(24);
 
 /// The bound on observed ends, and on removals. On overflow all are forgotten, which only delays their expiry.
 const MAX_OBSERVATION_COUNT: usize = 200_000;
-
-/// The recorded retention if a holder did not publish its own. The default applies once a holder is removed.
-const UNKNOWN_RETENTION_SECONDS: u64 = 0;
 
 pub(crate) struct ExpiryTracker {
     own_retention: Duration,
@@ -67,36 +63,38 @@ impl ExpiryTracker {
         self.removed_ids.lock().contains(&match_id)
     }
 
+    /// Returns whether this run of the agent knows that `match_id` is over.
+    pub fn has_observed_end(&self, match_id: MatchId) -> bool {
+        self.observation_times.lock().contains_key(&match_id)
+    }
+
     fn get_retention<'a>(
         &self,
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
     ) -> Duration {
-        (holders.into_iter().filter_map(find_retention_seconds))
-            .chain(record.end.as_ref().and_then(|end| end.retention_seconds))
-            .map(Duration::from_secs)
-            .fold(self.own_retention, Duration::max)
+        let recorded_seconds = record.end.as_ref().and_then(|end| end.retention_seconds);
+        let seconds =
+            holders.into_iter().map(|host| host.retention_seconds).chain(recorded_seconds);
+        seconds.map(convert_retention).fold(self.own_retention, Duration::max)
     }
 
-    /// Returns the retention of `record` in seconds, if a removal of its other holders would shorten it.
-    pub async fn find_unrecorded_retention(
+    /// Adds the longest retention of the holders to the end of `record`, if a removal of some of them would shorten it.
+    pub async fn record_retention(
         &self,
         arbiter: &Arbiter,
-        record: &MatchRecord,
-    ) -> Result<Option<u64>, ArbiterError> {
+        record: &mut MatchRecord,
+    ) -> Result<(), ArbiterError> {
         let holders = read_holders(arbiter, record).await?;
-        let retention = self.get_retention(record, &holders);
-        let recorded_seconds = record.end.as_ref().and_then(|end| end.retention_seconds);
-        let is_unknown = recorded_seconds == Some(UNKNOWN_RETENTION_SECONDS)
-            || holders.iter().any(|host| find_retention_seconds(host).is_none());
-        // The record has one value. The mark stands for the default, so it also covers each shorter retention.
-        if is_unknown && retention < HostLimits::default().get_retention() {
-            return Ok(Some(UNKNOWN_RETENTION_SECONDS).filter(|it| recorded_seconds != Some(*it)));
+        let retentions = holders.iter().map(|host| convert_retention(host.retention_seconds));
+        if let Some(end) = &mut record.end
+            && let Some(longest) = retentions.clone().max()
+            && retentions.min() < Some(longest)
+            && end.retention_seconds.map(convert_retention) < Some(longest)
+        {
+            end.retention_seconds = Some(longest.as_secs());
         }
-        if retention > self.get_retention(record, []) {
-            return Ok(Some(retention.as_secs()));
-        }
-        Ok((is_unknown && recorded_seconds.is_none()).then_some(UNKNOWN_RETENTION_SECONDS))
+        Ok(())
     }
 
     /// Returns whether the end of `record` is older than the retention of this host and of `holders`.
@@ -105,10 +103,7 @@ impl ExpiryTracker {
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
     ) -> bool {
-        self.is_older_than(record, self.get_retention(record, holders))
-    }
-
-    fn is_older_than(&self, record: &MatchRecord, retention: Duration) -> bool {
+        let retention = self.get_retention(record, holders);
         record.end.as_ref().is_some_and(|end| {
             self.observe_end(record.descriptor.id) >= retention.min(MAX_OBSERVATION_TIME)
                 && read_wall_time() - end.ended_at >= retention
@@ -116,7 +111,6 @@ impl ExpiryTracker {
     }
 
     /// Does the same for the registered holders of `record`. Without the record, they cannot serve their copies.
-    /// A holder that does not publish its retention removes the record itself.
     pub async fn has_expired(
         &self,
         arbiter: &Arbiter,
@@ -125,22 +119,16 @@ impl ExpiryTracker {
         if !self.is_past_retention(record, []) {
             return Ok(false);
         }
-        let holders = read_holders(arbiter, record).await?;
-        let recorded_seconds = record.end.as_ref().and_then(|end| end.retention_seconds);
-        if recorded_seconds == Some(UNKNOWN_RETENTION_SECONDS)
-            && holders.len() < list_holders(record).count()
-            && !self.is_older_than(record, HostLimits::default().get_retention())
-        {
-            return Ok(false);
-        }
-        Ok(holders.iter().all(|host| find_retention_seconds(host).is_some())
-            && self.is_past_retention(record, &holders))
+        Ok(self.is_past_retention(record, &read_holders(arbiter, record).await?))
     }
 }
 
-/// Returns the retention of `host`, if its release publishes that.
-fn find_retention_seconds(host: &HostRecord) -> Option<u64> {
-    (!is_second_release_or_earlier(&host.compatibility_class)).then_some(host.retention_seconds)
+/// Records of earlier releases have 0 `seconds` for a retention that is unknown. The default applies to them.
+fn convert_retention(seconds: u64) -> Duration {
+    match seconds {
+        0 => HostLimits::default().get_retention(),
+        _ => Duration::from_secs(seconds),
+    }
 }
 
 async fn read_holders(

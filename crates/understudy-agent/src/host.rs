@@ -19,10 +19,10 @@ use crate::claim_collector::ClaimCollector;
 use crate::disk::start_file_operation;
 use crate::gateway_directory::GatewayDirectory;
 use crate::load::LoadTracker;
-use crate::match_store::MatchStore;
 use crate::membership::host_check::HostChecker;
 use crate::membership::{FaultSource, Membership};
 use crate::metrics::Metrics;
+use crate::results::LocalResults;
 use crate::shard::Mailbox;
 use crate::spare_pool::SparePool;
 use crate::transfer::{ContentAcquisitions, TransferScheduler, TreeCopies};
@@ -45,7 +45,7 @@ pub(crate) struct Host {
     pub system_files: Arc<SystemFiles>,
     pub tree_copies: TreeCopies,
     pub content_acquisitions: ContentAcquisitions,
-    pub store: MatchStore,
+    pub results: Arc<LocalResults>,
     pub load: Arc<LoadTracker>,
     pub spares: SparePool,
     pub scheduler: TransferScheduler,
@@ -75,7 +75,8 @@ impl Host {
     /// Returns whether the disks of the results and of the content cache are within `limit` after a write of
     /// `added_bytes`. It waits for a hung disk.
     pub async fn has_disk_space(&self, limit: SecondSpareLimit, added_bytes: u64) -> bool {
-        let paths = [self.store.get_root(), self.content_cache.get_directory()].map(Path::to_owned);
+        let paths =
+            [self.results.store.get_root(), self.content_cache.get_directory()].map(Path::to_owned);
         let measurement = start_file_operation(Arc::default(), move |_| {
             anyhow::Ok(paths.iter().flat_map(rustix::fs::statvfs).all(|disk| {
                 let [free_bytes, total_bytes] =

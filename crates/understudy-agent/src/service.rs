@@ -31,17 +31,11 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const HAND_OVER_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The time that an exit spends on verifying incomplete copies before it removes their checksums.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The time that an exit spends on joining the segments of stored results.
-const SEGMENT_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
 /// Fails if the agent cannot start, or if the drain is incomplete. Only a second signal ends it while
 /// this host holds a replica, since the match could not be repaired without a host to move to, or while
-/// only a match process has final files.
+/// no disk has some of its results.
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
     configure_allocator(config.limits.get_shard_count());
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
@@ -81,7 +75,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
     crate::api::start_api_server(listener, credentials.api_tls, api.clone())
         .context("cannot start the API server")?;
-    tokio::spawn(crate::api::run_repairs(api.clone()));
+    tokio::spawn(crate::api::run_reconciler(api.clone()));
     tokio::spawn(crate::api::run_settlement(api.clone()));
     node.start_retention(api.clone(), config.limits.get_retention());
     tokio::spawn(crate::api::restore_match_pointers(api.clone()));
@@ -103,8 +97,8 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
         result = drain_and_close(&node, &api, drain_timeout) => result,
         never = node.report_drain_progress() => match never {},
         () = signals.receive_signal() => {
-            for record in node.get_store().list_unsaved_ends() {
-                tracing::error!(name = record.descriptor.name, "the exit discards final files that the disk has not taken");
+            for copy in api.list_volatile_copies() {
+                tracing::error!(name = copy.get_name(), "the exit discards results that no disk has taken");
             }
             bail!("a second signal interrupted the drain")
         }
@@ -117,8 +111,8 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     result.inspect(|()| tracing::info!("agent is drained"))
 }
 
-/// Returns once this host has no replica, accepts none, and has synced its results. It fails if
-/// some results have not been synced, or are on no other host.
+/// Returns once this host has no replica, accepts none, and has no results that only its memory holds.
+/// It fails if some results are on no other host.
 async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Duration) -> Result<()> {
     let hand_over = loop {
         let admission_count = node.get_admission_count();
@@ -128,22 +122,7 @@ async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Durati
             break result;
         }
     };
-    let mut sync_result = node.get_store().sync_all_results(VERIFICATION_TIMEOUT).await;
-    let has_unsaved_files = !node.get_store().list_unsaved_ends().is_empty();
-    if hand_over.is_err() || has_unsaved_files {
-        api.wait_for_unsaved_files().await;
-    }
-    if has_unsaved_files && !node.get_store().is_stalled() {
-        sync_result = node.get_store().sync_all_results(VERIFICATION_TIMEOUT).await;
-    }
-    sync_result.context("cannot sync the results of matches")?;
-    node.get_store().join_all_segments(SEGMENT_JOIN_TIMEOUT).await;
-    if let file_count @ 1.. = node.get_store().count_unwritten_artifacts() {
-        return hand_over.context(format!(
-            "the exit discards output or recording bytes of {file_count} file(s) that the disk has \
-             refused, and the copy of results to other hosts is incomplete"
-        ));
-    }
+    api.wait_for_volatile_results().await;
     hand_over.context("results remain on this host, and are served again when its agent returns")
 }
 

@@ -11,13 +11,14 @@ use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, Member, ReconfigurationCause};
+use understudy_results::list_holders;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{EmptyBody, IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::LONG_PROBE_TIMEOUT;
 use super::host_table::require_same_class;
 use super::records::MatchView;
-use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState, list_holders};
+use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::node::CommandError;
 
 /// Move a member of a match off its host.
@@ -166,6 +167,7 @@ pub(super) async fn remove_match(
     // The first agent has deleted the record.
     if is_forwarded && let Some(Ok(id)) = query.id.as_ref().map(|id| u64::from_str_radix(id, 16)) {
         state.expiry.record_removal(MatchId(id));
+        state.node.get_results().request_reconciliation(MatchId(id));
         return Ok(StatusCode::NO_CONTENT);
     }
     let mut view = state.read_match(&name, query.id.as_deref()).await?;

@@ -163,7 +163,7 @@ impl ApiState {
     }
 
     /// Returns the host `name` if heartbeats show that it runs. The entry has no revision.
-    fn find_heard_host(&self, name: &str) -> Option<HostEntry> {
+    pub(super) fn find_heard_host(&self, name: &str) -> Option<HostEntry> {
         let value = self.node.get_membership().find_heard_host(name)?;
         let record = Versioned { value, revision: Revision(0) };
         Some(HostEntry { record, condition: AgentCondition::Live, load: HostLoad::default() })

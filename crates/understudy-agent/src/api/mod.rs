@@ -1,7 +1,6 @@
 //! The operator API. Any agent serves any request, and forwards it where another host is needed.
 
 mod commands;
-mod downloads;
 mod error;
 mod extract;
 mod forward;
@@ -16,6 +15,7 @@ mod page_encoder;
 mod probe_failures;
 mod records;
 mod request_limits;
+mod results;
 mod routes;
 mod server;
 mod settlement;
@@ -39,10 +39,9 @@ use understudy_operator::credentials::HostCredentials;
 use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
-pub(crate) use self::downloads::list_holders;
-pub use self::downloads::run_repairs;
 use self::monitoring::MonitoringSamples;
 use self::probe_failures::ProbeFailures;
+pub use self::results::run_reconciler;
 pub use self::server::start_api_server;
 pub use self::settlement::{restore_match_pointers, run_settlement};
 use self::upgrade_gate::UpgradeGate;
@@ -72,7 +71,7 @@ pub struct ApiState {
     settlement_request: tokio::sync::Notify,
     upgrade_gate: UpgradeGate,
     monitoring_samples: MonitoringSamples,
-    /// Keeps one export of written files from replacing a directory that is being archived.
+    /// Keeps a host from exporting or fetching the files of one match twice at a time.
     export_locks: MatchLocks,
     /// The latest overview and when it was computed. The lock makes viewers share one scan.
     cached_overview: tokio::sync::Mutex<Option<(Instant, Overview)>>,

@@ -3,12 +3,13 @@
 use understudy_arbiter::Versioned;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
+use understudy_results::list_holders;
 
+use super::ApiState;
 use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostTable};
 use super::state_changes::describe_members;
 use super::summary::{derive_state, rank_members, summarize_match};
-use super::{ApiState, list_holders};
 use crate::clock::read_wall_time;
 use crate::retention::delete_status;
 

@@ -20,8 +20,8 @@ use super::error::RequestError;
 use super::extract::{EmptyQuery, UrlQuery};
 use super::request_limits::{RequestLimits, limit_request};
 use super::{
-    ApiState, SharedState, commands, downloads, hosts, listing, monitoring, overview, signals,
-    start, stop, tokens,
+    ApiState, SharedState, commands, hosts, listing, monitoring, overview, results, signals, start,
+    stop, tokens,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -42,10 +42,10 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
         signals::signal_match,
         commands::migrate_match,
         tokens::issue_tokens,
-        downloads::read_logs,
-        downloads::download_files,
-        downloads::download_recording,
-        downloads::copy_results,
+        results::read_logs,
+        results::download_files,
+        results::download_recording,
+        results::copy_results,
         hosts::list_hosts,
         hosts::remove_host,
         hosts::list_replicas,
@@ -104,10 +104,12 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/matches/{name}/signal", post(signals::signal_match))
         .route("/v1/matches/{name}/migrate", post(commands::migrate_match))
         .route("/v1/matches/{name}/tokens", post(tokens::issue_tokens))
-        .route("/v1/matches/{name}/logs", get(downloads::read_logs))
-        .route("/v1/matches/{name}/files", get(downloads::download_files))
-        .route("/v1/matches/{name}/recording", get(downloads::download_recording))
-        .route("/v1/matches/{name}/copy", post(downloads::copy_results))
+        .route("/v1/matches/{name}/logs", get(results::read_logs))
+        .route("/v1/matches/{name}/files", get(results::download_files))
+        .route("/v1/matches/{name}/recording", get(results::download_recording))
+        .route("/v1/matches/{name}/results", post(results::handle_order))
+        .route("/v1/matches/{name}/results/{part}", get(results::read_part))
+        .route("/v1/matches/{name}/copy", post(results::copy_results))
         .merge(routes_without_query)
         .layer(Extension(start::PauseMonitor::start_monitor(state.arbiter.clone())))
         .route_layer(middleware::from_fn_with_state(RequestLimits::default(), limit_request))

@@ -23,12 +23,12 @@ use utoipa::IntoParams;
 
 pub(super) use self::generation::PauseMonitor;
 use self::generation::{infer_generation, read_generation};
-use super::downloads::read_console_tail;
 use super::error::{ApiResult, RequestError};
 use super::extract::{EmptyQuery, IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
 use super::records::MatchView;
+use super::results::read_console_tail;
 use super::summary::{has_listened, summarize_match};
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;

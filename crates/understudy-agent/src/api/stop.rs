@@ -33,7 +33,8 @@ const ABORT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Stop a match.
 ///
 /// Sends SIGTERM, and SIGKILL after the timeout. The program receives each once, however often the
-/// request is repeated. A frozen match is ended without a signal. Returns once the end is recorded.
+/// request is repeated. A frozen match is ended without a signal. Returns once the end is recorded,
+/// and the results are saved unless that takes over 5 s more.
 #[utoipa::path(
     post, path = "/v1/matches/{name}/stop", params(("name" = String, Path), MatchQuery),
     request_body = StopRequest,
@@ -59,6 +60,7 @@ pub(super) async fn stop_match(
         // The task ends the match even if the client disconnects.
         let result = tokio::spawn(end_match(state.clone(), view, grace_period)).await?;
         view = state.report_isolation(result).await?;
+        state.wait_for_manifest(view.clone()).await;
     }
     Ok(Json(view.summarize_match()))
 }

@@ -31,7 +31,7 @@ impl Node {
                     describe_targets(&membership.get_local_record(), &membership.list_hosts())
                 );
             }
-            if let export_count @ 1.. = self.get_store().count_exports() {
+            if let export_count @ 1.. = self.get_results().exports.count_exports() {
                 tracing::warn!(export_count, "the drain waits for the files of ended matches");
             }
             tokio::time::sleep(REPORT_INTERVAL).await;

@@ -245,9 +245,9 @@ impl Node {
     /// Ends the spares of this draining host. Once it runs no match process, it refuses all replicas
     /// for good. Returns false, and leaves it open, if it holds a member or its admission count has changed.
     pub(crate) async fn close_host(&self, expected_admission_count: u64) -> bool {
-        self.host.store.set_exit_waiting(true);
+        self.host.results.exports.set_exit_waiting(true);
         let is_closed = self.close_when_empty(expected_admission_count).await;
-        self.host.store.set_exit_waiting(is_closed);
+        self.host.results.exports.set_exit_waiting(is_closed);
         is_closed
     }
 
@@ -269,7 +269,7 @@ impl Node {
                 visit.await;
             }
             host.spares.remove_expired(true);
-            // An incoming transfer and a final export each hold a reservation.
+            // An incoming transfer holds a reservation.
             if replicas.is_empty() && host.load.try_close(expected_admission_count) {
                 return true;
             }

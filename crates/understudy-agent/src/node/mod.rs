@@ -25,7 +25,6 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::token::generate_random_bytes;
 
 pub use self::errors::{CommandError, StartError};
-pub(crate) use self::results::ReplicaArtifacts;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::Semaphore;
-use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
+use understudy_core::replica::Role;
+use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::{PageBuffer, SnapshotPort};
 
@@ -14,7 +15,7 @@ use crate::clock::read_host_time;
 use crate::disk::run_file_operation;
 use crate::host::run_blocking;
 use crate::load::Usage;
-use crate::match_store::MatchStore;
+use crate::results::{LocalResults, export_copied_files, export_live_files};
 use crate::shard::{SlotView, collect_from_replicas};
 
 /// Longer than the repair of a match.
@@ -32,44 +33,46 @@ static COPY_PERMITS: Semaphore = Semaphore::const_new(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 const COPY_FAILURE: &str = "cannot copy the match process";
 
-/// How much a replica has given to the store.
-pub(crate) struct ReplicaArtifacts {
+/// How much a primary or a backup has given to the store.
+pub(crate) struct MemberStreams {
     pub id: MatchId,
-    pub replica: ReplicaId,
-    pub name: String,
-    pub epoch: Epoch,
-    /// The committed length of each artifact.
+    pub is_primary: bool,
+    /// The committed length of each stream.
     pub lengths: [u64; 2],
 }
 
 impl Node {
-    /// Returns the store with the output, the recording and the written files of each match.
-    pub(crate) fn get_store(&self) -> &MatchStore {
-        &self.host.store
+    /// Returns the output, the recordings and the written files on this host.
+    pub(crate) fn get_results(&self) -> &LocalResults {
+        &self.host.results
     }
 
-    pub(crate) async fn list_replica_artifacts(&self) -> Vec<ReplicaArtifacts> {
-        collect_from_replicas(&self.host.mailboxes, |SlotView { replica, .. }: &SlotView<'_>| {
-            ReplicaArtifacts {
+    pub(crate) async fn list_members(&self) -> Vec<MemberStreams> {
+        let describe_member = |SlotView { replica, .. }: &SlotView<'_>| {
+            (replica.get_role() != Role::Spare).then(|| MemberStreams {
                 id: replica.get_descriptor().id,
-                replica: replica.get_id(),
-                name: replica.get_descriptor().name.clone(),
-                epoch: replica.get_epoch(),
+                is_primary: replica.get_role() == Role::Primary,
                 lengths: replica.get_prerequisites().artifact_lengths,
-            }
-        })
-        .await
+            })
+        };
+        let members = collect_from_replicas(&self.host.mailboxes, describe_member).await;
+        members.into_iter().flatten().collect()
     }
 
-    /// Returns the committed length of each artifact, if this host has a member that `record` names.
-    pub(crate) async fn read_artifact_lengths(&self, record: &MatchRecord) -> Option<[u64; 2]> {
-        let (id, members) = (record.descriptor.id, [record.primary.replica, record.backup.replica]);
-        let lengths = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
-            let mut replicas = slots.map(|slot| slot.replica);
-            let member = replicas.find(|replica| members.contains(&replica.get_id()))?;
-            Some(member.get_prerequisites().artifact_lengths)
+    /// Returns whether this host has a primary or a backup of the match `id`.
+    pub(crate) async fn has_member(&self, id: MatchId) -> bool {
+        let search = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+            slots.map(|slot| slot.replica.get_role()).any(|role| role != Role::Spare)
         });
-        lengths.await
+        search.await
+    }
+
+    /// Returns the latest record that a replica of the match `id` on this host knows.
+    pub(crate) async fn read_record(&self, id: MatchId) -> Option<MatchRecord> {
+        let search = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+            slots.filter_map(|slot| slot.replica.get_record().cloned()).max_by_key(|it| it.epoch)
+        });
+        search.await
     }
 
     /// Saves the files that a running match has written, and returns them once that state is committed.
@@ -106,8 +109,9 @@ impl Node {
         replica: ReplicaId,
         snapshots: SnapshotPort,
     ) -> anyhow::Result<File> {
-        let export_directly =
-            |max_bytes| self.host.store.export_live_files(id, snapshots.clone(), max_bytes);
+        let export_directly = |max_bytes| {
+            export_live_files(self.host.results.store.open_copy(id), snapshots.clone(), max_bytes)
+        };
         if let Some(file) = export_directly(PREFERRED_DIRECT_BYTES).await? {
             return Ok(file);
         }
@@ -172,6 +176,6 @@ impl Node {
             target.finish_load()
         });
         load.await.context(COPY_FAILURE)?;
-        self.host.store.export_copied_files(id, process.snapshots.clone()).await
+        export_copied_files(self.host.results.store.open_copy(id), process.snapshots.clone()).await
     }
 }

@@ -31,10 +31,10 @@ use crate::heap::run_heap_trimming;
 use crate::host::Host;
 use crate::load::LoadTracker;
 use crate::locator::{MAX_QUEUED_REQUEST_COUNT, run_locator};
-use crate::match_store::MatchStore;
 use crate::membership::host_check::{HostChecker, run_test_program};
 use crate::membership::{FaultSource, Membership, MembershipConfig};
 use crate::metrics::Metrics;
+use crate::results::LocalResults;
 use crate::retention::run_pool_expiry;
 use crate::retention::run_retention;
 use crate::shard::{BacklogTracker, Mailbox, ShardResources, spawn_shard};
@@ -95,7 +95,8 @@ impl Node {
         let state_directory = &config.state_directory;
         let describe_directory =
             || format!("cannot use state_directory {}", state_directory.display());
-        let store = MatchStore::open_store(state_directory.join("matches"))
+        let results = LocalResults::open_results(state_directory)
+            .map(Arc::new)
             .with_context(describe_directory)?;
         let content_cache = Arc::new(
             ContentCache::open_directory(
@@ -183,7 +184,7 @@ impl Node {
             system_files,
             tree_copies: Default::default(),
             content_acquisitions: Default::default(),
-            store,
+            results,
             load: Arc::new(load),
             spares: SparePool::default(),
             failure_timeout: limits.get_failure_timeout(),

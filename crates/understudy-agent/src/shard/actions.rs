@@ -119,13 +119,11 @@ impl Slot {
             }
             Action::ExportFiles => {
                 let Some(snapshots) = self.get_snapshot_port() else { return };
-                let export = host.store.export_files(match_id, return_path.replica, snapshots);
-                self.export = Some(return_path.host.runtime.spawn(async move {
-                    host.store.store_name(match_id, &name).await;
-                    if let Err(error) = export.await {
-                        tracing::error!(name, "cannot save the written files: {error:#}");
-                    }
-                }));
+                let (copy, lengths) =
+                    (host.results.open_copy(match_id, &name), self.replica.get_exported_lengths());
+                let export =
+                    host.results.export_files(copy, return_path.replica, lengths, snapshots);
+                self.export = Some(AbortOnDropHandle::new(host.runtime.spawn(export)));
             }
             Action::ReportReconfiguration(report) => {
                 tracing::info!(name, ?report, "output resumed");

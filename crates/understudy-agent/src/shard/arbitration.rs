@@ -46,7 +46,8 @@ impl Host {
         let MatchDescriptor { id, name, .. } = &record.descriptor;
         if record.end.is_some() {
             // Whoever reads the end finds all output on this disk, unless the disk is stuck.
-            let _ = tokio::time::timeout(FINAL_WRITE_TIMEOUT, self.store.wait_for_disk(*id)).await;
+            let _ =
+                tokio::time::timeout(FINAL_WRITE_TIMEOUT, self.results.wait_for_disk(*id)).await;
         }
         convert_result(name, self.arbiter.compare_and_swap(name, expected, record).await)
     }

@@ -23,9 +23,9 @@ use understudy_supervisor::StepChannel;
 use super::peer_outbox::{Destination, PeerOutbox, encode_channel};
 use crate::clock::read_wall_time_at;
 use crate::host::Host;
-use crate::match_store::QueueReservation;
 use crate::membership::Membership;
 use crate::process_watch::read_process_state;
+use crate::results::convert_kind;
 
 /// The sending side of the sockets of a shard.
 pub(super) struct Outbox {
@@ -80,7 +80,6 @@ pub(super) struct ShardEnvironment<'a> {
     pub host: &'a Host,
     pub host_states: &'a HostStateCache,
     pub match_id: MatchId,
-    pub queue_reservation: &'a QueueReservation,
     pub outbox: &'a mut Outbox,
     /// Absent once the process has failed.
     pub steps: Option<&'a mut StepChannel>,
@@ -187,12 +186,7 @@ impl Environment for ShardEnvironment<'_> {
                 "the recording has reached its quota; later steps are not recorded"
             );
         }
-        self.host.store.try_write(
-            self.queue_reservation,
-            self.host.store.get_artifact_path(self.match_id, kind),
-            offset,
-            bytes,
-        );
+        self.host.results.store.append_bytes(self.match_id, convert_kind(kind), offset, bytes);
     }
 
     fn perform_action(&mut self, action: Action) {

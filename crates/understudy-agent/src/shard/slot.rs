@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{
     Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, WATCHED_HOST_COUNT,
@@ -25,7 +24,6 @@ use crate::gateways::GatewaySearch;
 use crate::host::Host;
 use crate::load::Usage;
 use crate::match_files::MatchFiles;
-use crate::match_store::QueueReservation;
 use crate::membership::WatchGuard;
 use crate::spare_pool::HostedProcess;
 use crate::status_publisher::StatusPublisher;
@@ -33,10 +31,6 @@ use crate::transfer::SnapshotOrder;
 
 /// How long a start waits for a spare after a repair. A match that keeps drifting never gets one.
 const REPAIRED_START_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The time for which the process of a completed replica may still export its files. It is then
-/// killed, which fails the export. The largest export needs this long at 27 MiB/s.
-const FINAL_EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The interval at which the cost of a primary is measured and its tick group is chosen.
 const GROUPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,11 +67,10 @@ pub(super) struct Slot {
     first_repair_at: Option<HostTime>,
     gateway_search: GatewaySearch,
     expected_claim: Option<ExpectedClaim>,
-    queue_reservation: QueueReservation,
     watched_hosts: [Option<(AgentId, WatchGuard)>; WATCHED_HOST_COUNT],
     pub(super) files: Option<Arc<MatchFiles>>,
     pub(super) transfer: Option<TransferTask>,
-    pub(super) export: Option<JoinHandle<()>>,
+    pub(super) export: Option<AbortOnDropHandle<()>>,
     pub(super) status_publisher: Option<StatusPublisher>,
     /// The key of this slot among the timers of the shard.
     pub(super) deadline: Option<HostTime>,
@@ -100,6 +93,7 @@ impl Slot {
         hosted: HostedProcess,
         start_reply: Option<StartReply>,
     ) -> Self {
+        host.results.open_copy(replica.get_descriptor().id, &replica.get_descriptor().name);
         replica.set_second_spare_enabled(host.load.allows_second_spares);
         hosted.process.steps.set_memory_limit(replica.get_program().memory_limit_bytes);
         Self {
@@ -111,7 +105,6 @@ impl Slot {
             first_repair_at: None,
             gateway_search: GatewaySearch::default(),
             expected_claim: None,
-            queue_reservation: QueueReservation::default(),
             watched_hosts: Default::default(),
             files: None,
             transfer: None,
@@ -219,16 +212,7 @@ impl Slot {
         let steps = self.hosted.as_mut().map(|hosted| &mut hosted.process.steps);
         let mut deadline = self.replica.advance_state(
             now,
-            &mut ShardEnvironment {
-                now,
-                host,
-                host_states,
-                match_id,
-                queue_reservation: &self.queue_reservation,
-                outbox,
-                steps,
-                actions,
-            },
+            &mut ShardEnvironment { now, host, host_states, match_id, outbox, steps, actions },
         );
 
         // The process of a retired replica is reused, and its next slot would not end a deferral.
@@ -361,8 +345,11 @@ impl Slot {
     ) -> Option<Self> {
         let (descriptor, epoch) = (self.replica.get_descriptor().clone(), self.replica.get_epoch());
         tracing::info!(name = descriptor.name, %epoch, role = ?self.replica.get_role(), reason = completion.get_name(), "replica removed");
-        let has_reported_end = matches!(completion, Completion::MatchOver)
-            && self.replica.get_record().is_some_and(|record| record.end.is_some());
+        let has_final_files = matches!(completion, Completion::MatchOver)
+            && self
+                .replica
+                .get_record()
+                .is_some_and(|it| it.has_final_files(self.replica.get_id()));
         match completion {
             Completion::StartFailed(failure) => {
                 if let Some(reply) = self.start_reply.take() {
@@ -384,13 +371,7 @@ impl Slot {
                 }
             }
             Completion::MatchOver => {
-                host.store.try_write(
-                    &self.queue_reservation,
-                    host.store.get_end_marker_path(descriptor.id),
-                    0,
-                    descriptor.name.as_bytes(),
-                );
-                self.replica.get_record().inspect(|record| host.store.report_end(record));
+                host.results.request_reconciliation(descriptor.id);
                 if let Some(end) = self.replica.get_record().and_then(|record| record.end.as_ref())
                     && self.replica.has_recorded_end()
                 {
@@ -399,28 +380,19 @@ impl Slot {
             }
         }
         self.answer_start();
-        if let Some(export) = self.export.take() {
+        if let Some(export) = self.export.take().filter(|_| has_final_files) {
             let (process, reservation) =
                 self.hosted.take().map(|it| (it.process, it.reservation)).unzip();
-            let host = host.clone();
-            host.runtime.clone().spawn(async move {
-                let mut export = AbortOnDropHandle::new(export);
-                // The repair task discards unsaved files after a copy, or after the removal of the match.
-                let wait_for_export = async {
-                    while tokio::time::timeout(FINAL_EXPORT_TIMEOUT, &mut export).await.is_err()
-                        && has_reported_end
-                        && host.store.unsaved_files.contains_match(descriptor.id)
-                    {
-                    }
-                };
-                // An exit hands over unsaved files like stored ones, and fails if no host takes them.
+            let results = host.results.clone();
+            host.runtime.spawn(async move {
+                // An exit closes the host first, and then waits for the exports that it needs.
                 let unblock_exit = async {
-                    host.store.wait_for_blocked_exit(descriptor.id).await;
+                    results.exports.wait_for_exit().await;
                     drop(reservation);
                     std::future::pending().await
                 };
                 tokio::select! {
-                    () = wait_for_export => {}
+                    _ = export => {}
                     () = unblock_exit => {}
                 }
                 drop(process);

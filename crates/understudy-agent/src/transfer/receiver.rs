@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use understudy_core::replica::{ArtifactKind, Replica, TRANSFER_PROGRESS_INTERVAL, TransferKind};
+use understudy_core::replica::{Replica, TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_core::transfer::{IncomingTransfer, Refusal, check_replicas};
 use understudy_network::link::{Link, LinkListener};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::MatchDescriptor;
+use understudy_results::Stream;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
-use super::artifacts::{DISK_TIMEOUT, MAX_URGENT_BYTES, read_artifact_lengths};
+use super::artifacts::{MAX_URGENT_BYTES, find_artifact_lengths};
 use super::content::{accept_contents, answer_query, send_content};
 use super::idle_threads::run_at_idle_priority;
 use super::messages::{
@@ -241,19 +242,21 @@ impl Receiver {
                         drop(spare.take_process());
                     }
                     result?;
-                    host.store.store_name(match_id, &self.descriptor.name).await;
-                    let artifact_lengths = read_artifact_lengths(&host.store, match_id).await;
+                    let artifact_lengths = find_artifact_lengths(
+                        &host.results.open_copy(match_id, &self.descriptor.name),
+                    );
                     self.link.send_message(&Reply::Ok(Inventory { artifact_lengths })).await?;
                 }
                 Item::Artifact { index, offset } => {
-                    let artifact = *ArtifactKind::ALL
+                    let stream = *Stream::ALL
                         .get(index)
                         .with_context(|| format!("unknown artifact {index}"))?;
-                    let (path, bytes) = (
-                        host.store.get_artifact_path(match_id, artifact),
-                        self.receive_frame().await?,
+                    let bytes = self.receive_frame().await?;
+                    ensure!(
+                        offset.checked_add(bytes.len() as u64).is_some(),
+                        "the offset {offset} overflows"
                     );
-                    host.store.write_bytes(path, offset, bytes.to_vec(), DISK_TIMEOUT).await;
+                    host.results.store.append_bytes(match_id, stream, offset, &bytes);
                 }
                 Item::QueryManifest => {
                     let call = spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::begin_load);
@@ -345,7 +348,7 @@ impl Receiver {
         if self.transfer.kind == TransferKind::Foreground
             && lengths.iter().any(|length| *length > MAX_URGENT_BYTES)
         {
-            self.host.store.request_repair();
+            self.host.results.request_reconciliation(self.descriptor.id);
         }
         Ok(())
     }

@@ -10,14 +10,14 @@ use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use understudy_core::replica::{
-    ArtifactKind, Prerequisites, TRANSFER_PROGRESS_INTERVAL, TransferKind, TransferProgress,
-    TransferRequest,
+    Prerequisites, TRANSFER_PROGRESS_INTERVAL, TransferKind, TransferProgress, TransferRequest,
 };
 use understudy_core::transfer::{IncomingTransfer, Refusal, RepairChunk, TransferPriority};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::HostIdentity;
+use understudy_results::Stream;
 use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, PageBuffer};
 
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
@@ -275,9 +275,9 @@ impl Transfer {
     /// Sends what the local disk has of the committed bytes that the target lacks.
     async fn send_artifacts(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
         let source = self.source.clone();
-        let store = &source.host.store;
-        for (index, kind) in ArtifactKind::ALL.into_iter().enumerate() {
-            let path = store.get_artifact_path(self.source.descriptor.id, kind);
+        let results = &source.host.results;
+        let copy = results.store.open_copy(source.descriptor.id);
+        for (index, stream) in Stream::ALL.into_iter().enumerate() {
             let mut range = self.artifact_lengths[index]..prerequisites.artifact_lengths[index];
             self.artifact_lengths[index] = range.start.max(range.end);
             if self.kind == TransferKind::Foreground
@@ -286,7 +286,7 @@ impl Transfer {
                 continue;
             }
             while let Some((offset, frame)) =
-                read_artifact_frame(store, path.clone(), range.clone()).await
+                read_artifact_frame(results, &copy, stream, range.clone()).await
             {
                 self.send_item(Item::Artifact { index, offset }, &frame).await?;
                 range.start = offset + frame.len() as u64;

@@ -62,7 +62,8 @@ pub(super) struct Ending {
     frozen_time: Duration,
     /// The least `frozen_time` at which a requested abort is recorded.
     abort_timeout: Option<Duration>,
-    pub has_exported_files: bool,
+    /// Once the files are exported, the least lengths that the artifacts have at their step.
+    pub exported_lengths: Option<[u64; 2]>,
     /// The time for which this primary has delivered the last updates, once it has begun to.
     delivery_time: Option<Duration>,
     /// When the backup is next told that a session answers.
@@ -90,6 +91,11 @@ impl Replica {
     /// Returns whether this replica has recorded the end of its match.
     pub fn has_recorded_end(&self) -> bool {
         self.ending.has_recorded_end
+    }
+
+    /// Returns the least lengths that the artifacts have at the step of the exported files.
+    pub fn get_exported_lengths(&self) -> [u64; 2] {
+        self.ending.exported_lengths.unwrap_or_default()
     }
 
     fn is_abort_due(&self, frozen_timeout: Duration) -> bool {
@@ -143,7 +149,8 @@ impl Replica {
         }
         self.advance_abort(context);
         let Some(status) = self.execution.metadata.status.exit_status.clone() else { return };
-        self.export_files_once(context.environment);
+        let lengths = self.execution.metadata.artifacts.get_executed_lengths();
+        self.export_files_once(context.environment, lengths);
         if self.get_role() == Role::Spare || !self.is_exit_committed() {
             return;
         }
@@ -191,8 +198,13 @@ impl Replica {
         *count == CLOSE_REPEAT_COUNT && (self.sessions.is_flushed() || context.is_due(*repeat_at))
     }
 
-    pub(super) fn export_files_once(&mut self, environment: &mut impl Environment) {
-        if !std::mem::replace(&mut self.ending.has_exported_files, true) {
+    pub(super) fn export_files_once(
+        &mut self,
+        environment: &mut impl Environment,
+        lengths: [u64; 2],
+    ) {
+        if self.ending.exported_lengths.is_none() {
+            self.ending.exported_lengths = Some(lengths);
             environment.perform_action(Action::ExportFiles);
         }
     }

@@ -140,8 +140,9 @@ impl Replica {
             return None;
         }
         if self.process_failure.is_some() {
-            // A primary may have exported the files of an exit that was never committed.
-            return (self.get_role() == Role::Primary).then_some(record.backup.replica);
+            // Only the other member has files. Its output then counts too, which can be longer.
+            let mut replicas = record.list_members().map(|member| member.replica);
+            return replicas.find(|replica| *replica != self.identity.replica);
         }
         // Members that hear each other run the same step, and the process of either one may hang in it.
         let is_peer_heard = (self.role.get_peer())
@@ -175,7 +176,10 @@ impl Replica {
         };
         // Only a final exit has added the tail of a long output. The claim may lose, so the metadata stay.
         let mut console_tail = Vec::new();
-        if outcome != MatchOutcome::Lost && !(is_final && metadata.status.exit_status.is_some()) {
+        if outcome != MatchOutcome::Lost
+            && final_replica.is_none_or(|replica| replica == self.identity.replica)
+            && !(is_final && metadata.status.exit_status.is_some())
+        {
             metadata.console_quota.write_tail(last_step, &mut console_tail);
         }
         let tail_offset = lengths[ArtifactKind::Console as usize];
@@ -208,12 +212,18 @@ impl Replica {
             outcome: MatchOutcome::Ended(recorded_status), final_replica, ..
         }) = end
         {
-            if is_own_claim && *final_replica == Some(self.identity.replica) {
+            let is_final_replica = final_replica.map(|replica| replica == self.identity.replica);
+            let has_claimed_tail =
+                self.ending.console_tail.as_ref().is_some_and(|it| !it.1.is_empty());
+            if is_own_claim && is_final_replica == Some(true) && has_claimed_tail {
+                // The claim has fixed the offset of the tail.
                 self.execution
                     .metadata
                     .artifacts
                     .release_bytes(self.ending.claimed_step, environment);
-            } else if final_replica.is_some_and(|replica| replica != self.identity.replica) {
+            } else if is_final_replica == Some(true) {
+                self.release_executed_bytes(environment);
+            } else if is_final_replica == Some(false) && !is_own_claim {
                 // Steps that were never compared can differ from those of `final_replica`.
             } else if self.are_executed_steps_final() {
                 // The step that a backup has run during its claim is not part of the log.
@@ -233,10 +243,24 @@ impl Replica {
             {
                 environment.write_artifact(ArtifactKind::Console, offset, &tail);
             }
-            self.export_files_once(environment);
+            let lengths = self.execution.metadata.artifacts.get_committed_lengths();
+            self.export_files_once(environment, lengths);
         }
         self.send_to_peer(environment, PeerBody::Dismissed);
         self.completion = Some(Completion::MatchOver);
+    }
+
+    /// Writes all output of this replica, whose state the end has made final. No history can follow that end,
+    /// and the process could not undo the writes of these steps to its files.
+    fn release_executed_bytes(&mut self, environment: &mut impl Environment) {
+        let metadata = &mut self.execution.metadata;
+        let step = metadata.status.step;
+        if metadata.status.exit_status.is_none() {
+            metadata.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
+                metadata.console_quota.write_tail(step, buffer)
+            });
+        }
+        metadata.artifacts.release_bytes(step, environment);
     }
 
     pub(super) fn poll_record<E>(

@@ -123,7 +123,7 @@ impl Replica {
         self.completion == Some(Completion::Retired)
             && self.role.get_peer().is_some()
             && self.process_failure.is_none()
-            && !self.ending.has_exported_files
+            && self.ending.exported_lengths.is_none()
             && self.get_record().is_some_and(|record| record.end.is_none())
     }
 

@@ -6,15 +6,11 @@ use std::io::{Seek, Write};
 
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper::{HeaderMap, Method, Response};
+use hyper::{Method, Response};
 
-use super::transport::{
-    ApiRequest, convert_body_error, parse_header, read_body, require_offset_support,
-};
+use super::transport::{ApiRequest, convert_body_error, parse_header, read_body};
 use super::{ApiClient, ClientError, format_match_path};
-use crate::api::{
-    ARTIFACT_LENGTH_HEADER, ErrorCode, LOG_COMPLETE_HEADER, LogChunk, LogsQuery, MatchState,
-};
+use crate::api::{ARTIFACT_LENGTH_HEADER, LOG_COMPLETE_HEADER, LogChunk, LogsQuery, MatchState};
 
 /// The number of times that a download may break off. The hosts of both copies and the serving agent can fail.
 const MAX_INTERRUPTION_COUNT: usize = 3;
@@ -34,29 +30,12 @@ async fn write_body(
     Ok(())
 }
 
-/// Fails if `end_offset` is below the length in `headers`. An agent of release 0.1.0 passes the part that one
-/// host has as the whole answer.
-fn require_whole_answer(headers: &HeaderMap, end_offset: u64) -> Result<(), ClientError> {
-    match parse_header(headers, ARTIFACT_LENGTH_HEADER).filter(|length| end_offset < *length) {
-        None => Ok(()),
-        Some(length) => {
-            let message = format!(
-                "an agent of an earlier release omits the bytes from offset {end_offset} to {length}"
-            );
-            Err(ErrorCode::HostUnavailable.create_error(message).into())
-        }
-    }
-}
-
 impl ApiClient {
     /// Returns the standard output and standard error of a match from `query.offset` on.
     pub async fn read_logs(&self, name: &str, query: &LogsQuery) -> Result<LogChunk, ClientError> {
         let path = format_match_path(name, "/logs")?;
         let request = ApiRequest::new(Method::GET, path).set_query(query);
         let (head, bytes) = self.endpoints.send_request(&request, read_body).await?.into_parts();
-        if bytes.is_empty() {
-            require_whole_answer(&head.headers, query.offset)?;
-        }
         let is_complete = head.headers.get(LOG_COMPLETE_HEADER).is_some_and(|it| it == "true");
         Ok(LogChunk {
             bytes,
@@ -93,11 +72,8 @@ impl ApiClient {
         let mut interruption_count = 0;
         loop {
             let start_offset = query.offset;
-            let (head, body) =
-                self.open_download(&request.clone().set_query(&query)).await?.into_parts();
-            require_offset_support(&head.headers, start_offset)?;
-            let result = write_body(body, output, &mut query.offset).await;
-            match result.and_then(|()| require_whole_answer(&head.headers, query.offset)) {
+            let body = self.open_download(&request.clone().set_query(&query)).await?.into_body();
+            match write_body(body, output, &mut query.offset).await {
                 // Another host may have a longer copy.
                 Ok(()) if summary.state == MatchState::Lost && query.offset > start_offset => {}
                 Err(ClientError::Unreachable(_)) if query.offset > start_offset => {}
@@ -111,21 +87,5 @@ impl ApiClient {
 
     async fn open_download(&self, request: &ApiRequest) -> Result<Response<Incoming>, ClientError> {
         self.endpoints.send_request(request, |response| ready(Ok(response))).await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::STORED_OFFSET_HEADER;
-
-    #[test]
-    fn rejects_the_first_chunk_of_one_host_as_a_whole_or_resumed_answer() {
-        let mut headers = HeaderMap::new();
-        headers.insert(ARTIFACT_LENGTH_HEADER, 300.into());
-        headers.insert(STORED_OFFSET_HEADER, 0.into());
-        assert!(require_whole_answer(&headers, 100).is_err());
-        assert!(require_offset_support(&headers, 100).is_err());
-        require_whole_answer(&headers, 300).and(require_offset_support(&headers, 0)).unwrap();
     }
 }

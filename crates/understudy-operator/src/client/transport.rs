@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::ClientError;
 use crate::api::{
     ApiError, ErrorCode, FORWARDED_HEADER, FORWARDED_SEARCH_VALUE, IDEMPOTENCY_KEY_HEADER,
-    PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE, STORED_OFFSET_HEADER,
+    PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE,
 };
 use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
@@ -204,16 +204,6 @@ pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
 /// Returns the number in the header `name`.
 pub fn parse_header(headers: &HeaderMap, name: &str) -> Option<u64> {
     headers.get(name)?.to_str().ok()?.parse().ok()
-}
-
-/// Fails unless the response with `headers` has the recording from `offset` on. An agent of release 0.1.0
-/// ignores the offset, also when it forwards the request.
-pub fn require_offset_support(headers: &HeaderMap, offset: u64) -> Result<(), ClientError> {
-    if parse_header(headers, STORED_OFFSET_HEADER).unwrap_or(0) >= offset {
-        return Ok(());
-    }
-    let message = format!("an agent of an earlier release cannot resume at offset {offset}");
-    Err(ErrorCode::HostUnavailable.create_error(message).into())
 }
 
 pub(super) fn convert_body_error(error: hyper::Error) -> ClientError {

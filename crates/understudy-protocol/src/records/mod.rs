@@ -2,6 +2,7 @@
 
 mod cpu_load;
 mod location;
+mod manifest;
 mod positional;
 mod restoration;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cpu_load::{CpuLoad, MILLICORES_PER_CORE, convert_to_cores};
 pub use self::location::{Rack, Separation};
+pub use self::manifest::{ResultDigest, ResultManifest};
 use self::positional::Positional;
 use crate::destination::Destination;
 use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
@@ -251,7 +253,7 @@ pub struct MatchEnd {
     /// The latest signal that the program received, which a retry of its request looks for.
     #[serde(default)]
     pub latest_signal: Option<SignalId>,
-    /// The hosts that have received the results from a draining host.
+    /// The hosts other than those of the members that have received the results.
     #[serde(default)]
     pub copy_hosts: Vec<String>,
     /// The only member whose files are those of the end. It is set if the match was aborted in a freeze,
@@ -267,6 +269,9 @@ pub struct MatchEnd {
     /// For a lost match, the hosts whose whole copy a drain has given to a holder that is not among them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drained_hosts: Vec<String>,
+    /// The results, once they are saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub manifest: Option<Box<ResultManifest>>,
 }
 
 impl MatchEnd {
@@ -283,6 +288,7 @@ impl MatchEnd {
             has_listened: false,
             retention_seconds: None,
             drained_hosts: Vec::new(),
+            manifest: None,
         }
     }
 }
@@ -386,15 +392,20 @@ impl MatchRecord {
         }
     }
 
-    /// Returns whether this record is `claim`, apart from the hosts that have received its results since.
+    /// Returns whether the files of `replica` are those of the recorded end.
+    pub fn has_final_files(&self, replica: ReplicaId) -> bool {
+        let end = self.end.as_ref().filter(|end| end.outcome != MatchOutcome::Lost);
+        end.is_some_and(|end| end.final_replica.is_none_or(|it| it == replica))
+            && self.list_members().any(|member| member.replica == replica)
+    }
+
+    /// Returns whether this record is `claim`, apart from what has been recorded about its results since.
     pub fn is_result_of(&self, claim: &Self) -> bool {
-        // An agent of an earlier release drops `has_listened` when it adds itself to those hosts.
-        let has_listened = claim.end.as_ref().is_some_and(|end| end.has_listened);
         let end = self.end.clone().map(|end| MatchEnd {
             copy_hosts: Vec::new(),
-            has_listened,
             retention_seconds: None,
             drained_hosts: Vec::new(),
+            manifest: None,
             ..end
         });
         Self { end, ..self.clone() } == *claim

@@ -100,8 +100,11 @@ impl World {
         }
         if end.final_replica == Some(record.primary.replica) {
             let length = self.slots[members[0]].process.program.console.len() as u64;
+            // A backup without a process records a lower bound, and the primary adds the rest.
+            let is_lower_bound = self.slots[members[1]].process.is_dead;
             check!(
-                end.artifact_lengths.is_some_and(|lengths| lengths[0] == length),
+                (end.artifact_lengths)
+                    .is_some_and(|it| it[0] == length || (is_lower_bound && it[0] < length)),
                 P1,
                 "{end:?} has the files of the primary without its {length} bytes of console output"
             );

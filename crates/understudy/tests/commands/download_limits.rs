@@ -1,11 +1,10 @@
 //! The limits on concurrent downloads.
 
 use understudy_operator::client::transport::{ApiRequest, Transport};
-use understudy_testing::{expect_success, wait_until};
+use understudy_testing::expect_success;
 
 use crate::api::load_admin_config;
-use crate::results::get_match_directory;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::TestCluster;
 
 const MAX_MATCH_DOWNLOAD_COUNT: usize = 32;
 
@@ -21,9 +20,6 @@ server.recv(1)";
     let arguments = "match start --name one --udp 7000 -- /usr/bin/python3 -c";
     expect_success(cluster.create_command(arguments).arg(script));
     cluster.run_command("match stop one");
-    for host in ["host-1", "host-2"] {
-        wait_until(|| get_match_directory(&cluster, host).join("complete").exists(), TIMEOUT);
-    }
     let config = load_admin_config(&cluster);
     let create_request = || ApiRequest::new("GET".parse().unwrap(), "/v1/matches/one/files");
     let requests = std::iter::repeat_with(create_request).take(MAX_MATCH_DOWNLOAD_COUNT);

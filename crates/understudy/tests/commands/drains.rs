@@ -7,11 +7,13 @@ use rustix::process::Signal;
 use understudy_operator::api::LogsQuery;
 use understudy_operator::{AgentConfig, ApiClient, ClientError};
 use understudy_protocol::records::MatchRecord;
+use understudy_results::Stream;
 use understudy_testing::{wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
 use crate::results::{MEMBER_OPTIONS, break_directory, get_match_directory, kill_hosts};
 use crate::shutdown::ChildAgent;
+use crate::stored_results::{list_files, read_stream, remove_files, wait_for_manifest};
 use crate::support::{TIMEOUT, TestCluster};
 
 /// Returns a cluster in which only host-2, which has the backup, can store the results of `one`.
@@ -23,8 +25,16 @@ fn add_match_with_single_copy(cluster: TestCluster) -> TestCluster {
     cluster.start_match("one", MEMBER_OPTIONS);
     break_directory(&cluster, "host-1");
     break_directory(&cluster, "host-3");
-    wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
+    wait_for_stored_line(&cluster, "host-2", "\n100\n");
     cluster
+}
+
+/// Returns the output on the disk of `host` once it contains `line`.
+fn wait_for_stored_line(cluster: &TestCluster, host: &str, line: &str) -> String {
+    let directory = get_match_directory(cluster, host);
+    let read_output = || String::from_utf8(read_stream(&directory, Stream::Console)).unwrap();
+    wait_until(|| read_output().contains(line), TIMEOUT);
+    read_output()
 }
 
 fn restore_directory(cluster: &TestCluster, host: &str) {
@@ -47,10 +57,11 @@ fn assert_early_output(cluster: &TestCluster) {
 #[test]
 fn a_drain_fails_until_a_member_has_stored_the_output_of_a_running_match() {
     let cluster = start_with_single_copy();
-    cluster.expect_failure("host drain host-2", "Not a directory");
+    cluster.expect_failure("host drain host-2", "File exists");
     restore_directory(&cluster, "host-3");
     cluster.run_command("host drain host-2");
     retire_host(&cluster, "host-2");
+    restore_directory(&cluster, "host-1");
     assert_early_output(&cluster);
 }
 
@@ -59,10 +70,11 @@ fn a_former_member_hands_over_the_output_of_a_match_that_has_ended_since() {
     let cluster = start_with_single_copy();
     cluster.run_command("match migrate one --from host-2");
     cluster.run_command("match stop one");
-    cluster.expect_failure("host drain host-2", "Not a directory");
+    cluster.expect_failure("host drain host-2", "File exists");
     restore_directory(&cluster, "host-3");
     cluster.run_command("host drain host-2");
     retire_host(&cluster, "host-2");
+    restore_directory(&cluster, "host-1");
     assert_early_output(&cluster);
 }
 
@@ -70,7 +82,7 @@ fn a_former_member_hands_over_the_output_of_a_match_that_has_ended_since() {
 fn a_former_member_keeps_an_expired_copy_until_both_members_have_its_bytes() {
     let cluster =
         add_match_with_single_copy(TestCluster::start_cluster("--hosts 3 --retention 1s"));
-    cluster.expect_failure("host drain host-2", "Not a directory");
+    cluster.expect_failure("host drain host-2", "File exists");
     let directory = get_match_directory(&cluster, "host-2");
     let expired_path = directory.with_file_name("0123456789abcdef");
     for host in ["host-1", "host-3"] {
@@ -93,13 +105,14 @@ fn a_download_asks_a_former_member_that_the_status_no_longer_names() {
     for host in ["host-1", "host-3", "host-4"] {
         break_directory(&cluster, host);
     }
-    wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
-    cluster.expect_failure("host drain host-2", "Not a directory");
+    wait_for_stored_line(&cluster, "host-2", "\n100\n");
+    cluster.expect_failure("host drain host-2", "File exists");
     for _ in 0..3 {
         cluster.run_command("match migrate one");
     }
     wait_until(|| cluster.get_match("one")["history"].as_array().unwrap().len() >= 5, TIMEOUT);
     cluster.run_command("match stop one");
+    restore_directory(&cluster, "host-4");
     assert_early_output(&cluster);
 }
 
@@ -111,7 +124,7 @@ fn a_restarted_host_that_has_left_the_history_hands_over_its_copy() {
     for host in other_hosts {
         break_directory(&cluster, host);
     }
-    wait_until(|| cluster.run_command("match logs one").contains("\n110\n"), TIMEOUT);
+    wait_for_stored_line(&cluster, "host-2", "\n110\n");
     kill_hosts(&cluster, &["host-2"]);
     cluster.wait_until_moved("one", "host-2");
     while cluster.get_match("one")["history"].to_string().contains("host-2") {
@@ -127,23 +140,19 @@ fn a_restarted_host_that_has_left_the_history_hands_over_its_copy() {
 #[test]
 fn a_member_fills_its_gap_when_a_former_member_returns() {
     let cluster = start_with_single_copy();
-    let output = cluster.run_command("match logs one");
     kill_hosts(&cluster, &["host-2"]);
     wait_until(|| cluster.get_match("one")["backup"] == "host-3", TIMEOUT);
     restore_directory(&cluster, "host-1");
     restore_directory(&cluster, "host-3");
     // The repair that the failed writes have requested finds no copy.
     let directory = get_match_directory(&cluster, "host-3");
-    let get_stored_length = || {
-        let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
-        let segments =
-            entries.filter(|it| it.file_name().as_encoded_bytes().ends_with(b".console"));
-        segments.map(|entry| entry.metadata().unwrap().len()).sum::<u64>()
-    };
-    wait_until(|| get_stored_length() > 3000, TIMEOUT);
+    let measure_file = |path: &_| fs::metadata(path).map_or(0, |file| file.len());
+    wait_until(
+        || list_files(&directory, "console").iter().map(measure_file).sum::<u64>() > 3000,
+        TIMEOUT,
+    );
     cluster.restart_dead_agents();
-    let read_copy = || fs::read(directory.join("console")).unwrap_or_default();
-    wait_until(|| read_copy().len() >= output.len() / 2, TIMEOUT);
+    wait_for_stored_line(&cluster, "host-3", "\n100\n");
 }
 
 #[test]
@@ -213,8 +222,7 @@ async fn a_drain_copies_the_only_files_first_although_a_later_page_lists_them() 
     const PAGE_ENTRY_COUNT: u64 = 8192;
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
     cluster.start_match("one", "--primary-host host-3 --backup-host host-2");
-    let spare_path = get_match_directory(&cluster, "host-1").join("console");
-    wait_until(|| fs::metadata(&spare_path).is_ok_and(|file| file.len() > 0), TIMEOUT);
+    wait_for_stored_line(&cluster, "host-1", "0\n");
     cluster.run_command("match stop one");
     // As many as a drain copies at once.
     let held_names = ["z0", "z1", "z2", "z3"];
@@ -255,19 +263,17 @@ async fn a_gap_is_transient_only_while_a_host_that_may_fill_it_is_unreachable() 
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
     cluster.start_match("one", MEMBER_OPTIONS);
     wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
-    let spare_path = get_match_directory(&cluster, "host-3").join("console");
-    wait_until(|| fs::read_to_string(&spare_path).is_ok_and(|it| it.contains("\n100\n")), TIMEOUT);
+    wait_for_stored_line(&cluster, "host-3", "\n100\n");
+    cluster.run_command("match logs one");
     kill_hosts(&cluster, &["host-3"]);
     let client = ApiClient::new(&load_admin_config(&cluster)).unwrap();
     let query = LogsQuery { offset: 20, wait: true, id: None };
-    // A member can fill its gap before the last copy is truncated.
+    // A member can fill its gap before the last copy is removed.
     let wait_for_gap = async |hosts: &[&str], is_expected: fn(&ClientError) -> bool| {
-        let get_path = |host: &&str| get_match_directory(&cluster, host).join("console");
-        let paths: Vec<_> = hosts.iter().map(get_path).collect();
+        let directories: Vec<_> =
+            hosts.iter().map(|it| get_match_directory(&cluster, it)).collect();
         let has_gap = async || {
-            for path in &paths {
-                fs::File::options().write(true).open(path).unwrap().set_len(20).unwrap();
-            }
+            directories.iter().for_each(|directory| remove_files(directory, "console"));
             client.read_logs("one", &query).await.is_err_and(|error| is_expected(&error))
         };
         wait_until_async(has_gap, TIMEOUT).await;
@@ -281,36 +287,23 @@ async fn a_gap_is_transient_only_while_a_host_that_may_fill_it_is_unreachable() 
     wait_for_gap(&["host-1", "host-2", "host-3"], |error| !error.is_transient()).await;
 }
 
-#[test]
-fn a_lost_match_needs_the_hosts_of_its_copies_but_no_drained_host() {
+#[tokio::test]
+async fn a_lost_match_needs_a_host_with_a_copy_but_no_drained_host() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
     cluster.start_match("one", MEMBER_OPTIONS);
     wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
     kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
     cluster.restart_dead_agents();
     wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+    wait_for_manifest(&cluster).await;
     let output = cluster.run_command("match logs one");
-    // The later drain makes host-2 necessary again.
     for command in ["drain host-2", "uncordon host-2", "drain host-1"] {
         cluster.run_command(&format!("host {command}"));
     }
     kill_hosts(&cluster, &["host-1"]);
     assert_eq!(cluster.run_command("match logs one"), output);
     kill_hosts(&cluster, &["host-2"]);
-    cluster.expect_failure("match logs one", "may continue after offset");
-}
-
-/// K14: without a spare, output has one copy from the loss of a member's disk until its repair.
-#[test]
-#[should_panic(expected = "lacks the bytes from offset 0")]
-fn output_outlives_the_disks_of_both_members_that_fail_before_a_repair() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
-    cluster.signal_host("host-2", Signal::KILL);
-    fs::remove_dir_all(cluster.get_path("cluster/hosts/host-2")).unwrap();
-    break_directory(&cluster, "host-1");
-    cluster.restart_dead_agents();
-    cluster.run_command("match stop one");
-    cluster.run_command("match logs one");
+    assert_eq!(cluster.run_command("match logs one"), output);
+    remove_files(&get_match_directory(&cluster, "host-3"), "console");
+    cluster.expect_failure("match logs one", "lacks the bytes from offset 0");
 }

@@ -1,6 +1,7 @@
 // A preloaded library for writes to the results of a match. They block while $HANG_MARKER_PATH exists,
 // and fail with ENOSPC while $FULL_MARKER_PATH exists. Its directory cannot be created while
-// $MKDIR_MARKER_PATH exists.
+// $MKDIR_MARKER_PATH exists. While $SYNC_MARKER_PATH exists, the first sync of a file fails and loses
+// its data, and later ones succeed, as after a failed writeback in Linux.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -17,7 +18,7 @@ static bool has_fault(int descriptor, const char *variable) {
     if (!marker_path || access(marker_path, F_OK) != 0) return false;
     char link_path[64], path[4096] = "";
     snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
-    return readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, "/state/matches/");
+    return readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, "/state/results/");
 }
 
 // Returns whether the write may proceed, and otherwise sets errno.
@@ -37,9 +38,24 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
     return wait_for_disk(descriptor) ? syscall(SYS_pwrite64, descriptor, bytes, length, offset) : -1;
 }
 
+int fdatasync(int descriptor) {
+    struct stat status;
+    if (has_fault(descriptor, "SYNC_MARKER_PATH") && fstat(descriptor, &status) == 0 &&
+        !(status.st_mode & S_IXUSR)) {
+        char path[64];
+        snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+        if (chmod(path, status.st_mode | S_IXUSR) || truncate(path, 0) ||
+            truncate(path, status.st_size))
+            abort();
+        errno = EIO;
+        return -1;
+    }
+    return (int)syscall(SYS_fdatasync, descriptor);
+}
+
 int mkdir(const char *path, mode_t mode) {
     const char *marker_path = getenv("MKDIR_MARKER_PATH");
-    if (marker_path && strstr(path, "/state/matches/") && access(marker_path, F_OK) == 0) {
+    if (marker_path && strstr(path, "/state/results/") && access(marker_path, F_OK) == 0) {
         errno = ENOSPC;
         return -1;
     }

@@ -131,7 +131,7 @@ fn a_backup_counts_the_end_that_it_records() {
 #[test]
 fn the_host_of_a_spare_with_pages_keeps_the_output_of_a_match_whose_loss_is_not_recorded() {
     let cluster = TestCluster::start_cluster("--hosts 3 --retention 2s");
-    let matches_path = cluster.get_path("cluster/hosts/host-3/state/matches");
+    let matches_path = cluster.get_path("cluster/hosts/host-3/state/results");
     let wait_for_sweep = || {
         let expired_path = matches_path.join("0123456789abcdef");
         fs::create_dir_all(&expired_path).unwrap();
@@ -140,14 +140,15 @@ fn the_host_of_a_spare_with_pages_keeps_the_output_of_a_match_whose_loss_is_not_
     // The first sweep finds the names of all stored matches in a listing.
     wait_for_sweep();
     let details = cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare pages"));
-    let console_path = matches_path.join(get_text(&details["id"])).join("console");
-    let is_staged = || cluster.get_match("one")["spare"] == "host-3" && console_path.exists();
+    let directory = matches_path.join(get_text(&details["id"]));
+    let has_output = || !crate::stored_results::list_files(&directory, "console").is_empty();
+    let is_staged = || cluster.get_match("one")["spare"] == "host-3" && has_output();
     wait_until(is_staged, TIMEOUT);
     kill_members(&cluster);
     // Unused pages expire after 48 s.
     wait_until(|| cluster.list_items("host replicas host-3").is_empty(), 2 * TIMEOUT);
     wait_for_sweep();
-    assert!(console_path.exists());
+    assert!(has_output());
 }
 
 #[test]
@@ -156,7 +157,7 @@ fn keeps_the_output_of_a_lost_match_until_its_loss_is_recorded_and_has_expired()
     let id = get_text(&cluster.start_match("one", MEMBER_OPTIONS)["id"]).to_owned();
     let output = cluster.run_command("match logs one");
     kill_members(&cluster);
-    let matches_path = cluster.get_path("cluster/hosts/host-1/state/matches");
+    let matches_path = cluster.get_path("cluster/hosts/host-1/state/results");
     // The removal of this directory, which is newer than the output, shows a sweep.
     let expired_path = matches_path.join("0123456789abcdef");
     fs::create_dir(&expired_path).unwrap();

@@ -1,5 +1,6 @@
 //! The operator commands and the API, run as a user runs them, against real clusters.
 
+mod aborted_results;
 mod api;
 mod api_limits;
 mod arbiter_partition;
@@ -9,6 +10,7 @@ mod cluster;
 mod configuration;
 mod damaged_cache;
 mod damaged_primary;
+mod damaged_results;
 mod download_limits;
 mod drains;
 mod drifting_output;
@@ -28,6 +30,7 @@ mod signals;
 mod stalled_spares;
 mod status_page;
 mod stopped_clock;
+mod stored_results;
 mod support;
 mod unsaved_files;
 mod zones;

@@ -1,8 +1,7 @@
 //! The output, the files and the recording of a match are served whole, or not at all.
 
 use std::cell::OnceCell;
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -10,34 +9,25 @@ use rustix::process::{Signal, kill_process};
 use understudy_operator::client::transport::{ApiRequest, Transport, read_body};
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_results::{Store, Stream};
 use understudy_testing::{expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
 use crate::matches::assert_complete_output;
+use crate::stored_results::{read_stream, remove_files, retain_ranges, wait_for_copy};
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
 pub const MEMBER_OPTIONS: &str = "--record --primary-host host-1 --backup-host host-2";
 
 pub fn get_match_directory(cluster: &TestCluster, host: &str) -> PathBuf {
     let details = cluster.get_match("one");
-    cluster.get_path(format!("cluster/hosts/{host}/state/matches/{}", get_text(&details["id"])))
+    cluster.get_path(format!("cluster/hosts/{host}/state/results/{}", get_text(&details["id"])))
 }
 
-/// Cuts both artifacts on `host` to `length`, as a disk does that fails the later writes.
-fn truncate_artifacts(cluster: &TestCluster, host: &str, length: u64) {
-    for name in ["console", "recording"] {
-        let path = get_match_directory(cluster, host).join(name);
-        wait_until(|| fs::metadata(&path).is_ok_and(|file| file.len() > 2 * length), TIMEOUT);
-        File::options().write(true).open(path).unwrap().set_len(length).unwrap();
-    }
-}
-
-/// Waits until the agent of `host` has finished its work on the results, and returns its archive.
-fn wait_for_archive(cluster: &TestCluster, host: &str) -> PathBuf {
-    let directory = get_match_directory(cluster, host);
-    wait_until(|| directory.join("complete").exists(), TIMEOUT);
-    let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.find(|path| path.extension().is_some_and(|extension| extension == "tar")).unwrap()
+/// Returns the directory in which earlier releases store the results.
+fn get_legacy_directory(cluster: &TestCluster, host: &str) -> PathBuf {
+    let id = get_text(&cluster.get_match("one")["id"]).to_owned();
+    cluster.get_path(format!("cluster/hosts/{host}/state/matches/{id}"))
 }
 
 /// Makes every write of the results on `host` fail, and returns the file that does so.
@@ -60,7 +50,7 @@ pub fn kill_hosts(cluster: &TestCluster, hosts: &[&str]) {
 }
 
 #[track_caller]
-fn assert_complete_results(cluster: &TestCluster) {
+pub fn assert_complete_results(cluster: &TestCluster) {
     let output = cluster.run_command("match logs one");
     assert_complete_output(&output);
     cluster.run_command("match recording one --output one.recording");
@@ -76,87 +66,6 @@ pub fn assert_final_files(cluster: &TestCluster) {
 }
 
 #[test]
-fn serves_the_copy_of_the_backup_while_the_disk_of_the_primary_fails() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    cluster.run_command("match files one --output-dir earlier");
-    break_directory(&cluster, "host-1");
-    wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
-    cluster.run_command("match recording one --output live.recording");
-    assert!(cluster.run_command("replay live.recording").contains("\n100\n"));
-    cluster.run_command("match stop one");
-    assert_complete_results(&cluster);
-}
-
-#[test]
-fn final_files_outlast_a_fault_of_all_disks() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    let [path, _] = ["host-1", "host-2"].map(|host| break_directory(&cluster, host));
-    cluster.run_command("match stop one");
-    assert_final_files(&cluster);
-    fs::remove_file(&path).unwrap();
-    let has_archive = || {
-        let mut entries = fs::read_dir(&path).into_iter().flatten();
-        entries.any(|entry| entry.unwrap().path().extension().is_some_and(|it| it == "tar"))
-    };
-    wait_until(has_archive, TIMEOUT);
-    kill_hosts(&cluster, &["host-1", "host-2"]);
-    cluster.restart_dead_agents();
-    assert_final_files(&cluster);
-}
-
-/// Checks that host-3 gets the final files after `break_disks`.
-async fn check_copy_of_final_files(break_disks: impl Fn(&TestCluster)) {
-    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
-    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
-    break_disks(&cluster);
-    cluster.run_command("match stop one");
-    let arbiter = cluster.connect_arbiter().await;
-    let has_copy = async || {
-        let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
-        record.value.end.unwrap().copy_hosts == ["host-3"]
-    };
-    wait_until_async(has_copy, TIMEOUT).await;
-    kill_hosts(&cluster, &["host-1", "host-2"]);
-    assert_final_files(&cluster);
-}
-
-#[tokio::test]
-async fn other_hosts_copy_final_files_that_the_disk_of_a_member_refuses() {
-    for hosts in [&["host-2"][..], &["host-1", "host-2"]] {
-        check_copy_of_final_files(|cluster| {
-            hosts.iter().for_each(|host| drop(break_directory(cluster, host)))
-        })
-        .await;
-    }
-}
-
-#[tokio::test]
-async fn other_hosts_copy_final_files_that_a_member_cannot_sync() {
-    // A sync opens each entry of the directory, which fails for a loop of links.
-    check_copy_of_final_files(|cluster| {
-        let directory = get_match_directory(cluster, "host-2");
-        fs::create_dir_all(&directory).unwrap();
-        std::os::unix::fs::symlink("loop", directory.join("loop")).unwrap();
-    })
-    .await;
-}
-
-#[test]
-fn fills_a_gap_from_the_other_member() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    truncate_artifacts(&cluster, "host-1", 20);
-    let directory = get_match_directory(&cluster, "host-1");
-    let is_filled = |name| fs::metadata(directory.join(name)).unwrap().len() > 20;
-    wait_until(|| is_filled("console") && is_filled("recording"), TIMEOUT);
-    cluster.run_command("match stop one");
-    cluster.signal_host("host-2", Signal::KILL);
-    assert_complete_results(&cluster);
-}
-
-#[test]
 fn a_new_backup_fetches_long_output_after_the_failover() {
     const PADDING_BYTES: u64 = 3 << 20;
     let cluster = TestCluster::start_cluster("--hosts 2");
@@ -164,45 +73,13 @@ fn a_new_backup_fetches_long_output_after_the_failover() {
     cluster.signal_host("host-2", Signal::KILL);
     fs::remove_dir_all(cluster.get_path("cluster/hosts/host-2")).unwrap();
     cluster.restart_dead_agents();
-    let path = get_match_directory(&cluster, "host-2").join("console");
-    wait_until(|| fs::metadata(&path).is_ok_and(|file| file.len() > PADDING_BYTES), TIMEOUT);
+    let directory = get_match_directory(&cluster, "host-2");
+    wait_until(|| read_stream(&directory, Stream::Console).len() as u64 > PADDING_BYTES, TIMEOUT);
     cluster.run_command("match stop one");
     cluster.signal_host("host-1", Signal::KILL);
     let output = cluster.run_command("match logs one");
     assert_eq!((output.len() - output.trim_start().len()) as u64, PADDING_BYTES);
     assert_complete_output(output.trim_start());
-}
-
-#[test]
-fn joins_partial_copies_and_names_what_no_copy_has() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    wait_until(|| cluster.run_command("match logs one").len() > 100, TIMEOUT);
-    cluster.run_command("match stop one");
-    wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
-    let output = cluster.run_command("match logs one");
-    let archives = ["host-1", "host-2"].map(|host| wait_for_archive(&cluster, host));
-    let first = get_match_directory(&cluster, "host-1");
-    for name in ["console", "recording"] {
-        let bytes = fs::read(first.join(name)).unwrap();
-        fs::write(first.join(name), &bytes[..20]).unwrap();
-        fs::write(first.join(format!("40.{name}")), &bytes[40..]).unwrap();
-    }
-    truncate_artifacts(&cluster, "host-2", 50);
-    fs::remove_file(&archives[0]).unwrap();
-    assert_complete_results(&cluster);
-
-    truncate_artifacts(&cluster, "host-2", 24);
-    fs::remove_file(&archives[1]).unwrap();
-    cluster.expect_failure("match logs one", "lacks the bytes from offset 24 to 40");
-    assert_eq!(cluster.run_command("match logs one --offset 40"), output[40..]);
-    cluster.expect_failure("match recording one --output cut", "the bytes from offset 24 to 40");
-    assert!(!cluster.get_path("cut").exists());
-    cluster.expect_failure("match files one --output-dir files", "host-2: it has not saved them");
-
-    fs::remove_file(first.join("40.console")).unwrap();
-    let expected_text = format!("from offset 24 to {}", output.len());
-    cluster.expect_failure("match logs one", &expected_text);
 }
 
 #[test]
@@ -214,10 +91,12 @@ fn an_earlier_export_does_not_pass_for_the_files_of_a_lost_match() {
         cluster.signal_host(host, Signal::KILL);
     }
     cluster.restart_dead_agents();
-    cluster.expect_failure("match files one --output-dir final", "has not saved them");
+    cluster.expect_failure("match files one --output-dir final", "the match is lost");
     cluster.run_command("match recording one --output one.recording");
+    // The manifest has the length, so one copy is enough.
+    let output = cluster.run_command("match logs one");
     cluster.signal_host("host-1", Signal::KILL);
-    cluster.expect_failure("match logs one", "may continue after offset");
+    assert_eq!(cluster.run_command("match logs one"), output);
 }
 
 #[test]
@@ -244,84 +123,20 @@ fn results_outlive_the_drain_and_the_termination_of_all_their_hosts() {
 }
 
 #[test]
-fn zeros_that_a_power_loss_leaves_are_not_served() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    wait_until(|| cluster.run_command("match logs one").len() > 100, TIMEOUT);
-    cluster.run_command("match stop one");
-    let archive = wait_for_archive(&cluster, "host-1");
-    let directory = get_match_directory(&cluster, "host-1");
-    kill_hosts(&cluster, &["host-1"]);
-    for name in ["console", "recording"] {
-        let file = File::options().write(true).open(directory.join(name)).unwrap();
-        file.write_all_at(&[0; 40], 50).unwrap();
-    }
-    // This is the name of an archive before its sync.
-    fs::write(archive.with_added_extension(format!("{:064}.unsynced", 0)), [0; 4096]).unwrap();
-    fs::remove_file(archive).unwrap();
-    // A member writes these only after it has learned of the end.
-    for name in ["ended", "complete"] {
-        fs::remove_file(directory.join(name)).unwrap();
-    }
-    cluster.restart_dead_agents();
-    assert_complete_results(&cluster);
-
-    wait_for_archive(&cluster, "host-1");
-    kill_hosts(&cluster, &["host-2"]);
-    assert_complete_results(&cluster);
-}
-
-#[test]
-fn a_member_completes_its_copy_after_the_end() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    let obstacle = break_directory(&cluster, "host-2");
-    cluster.run_command("match stop one");
-    wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
-    fs::remove_file(obstacle).unwrap();
-    wait_for_archive(&cluster, "host-2");
-    kill_hosts(&cluster, &["host-1"]);
-    assert_complete_results(&cluster);
-}
-
-#[test]
 fn a_drain_replaces_the_files_of_a_discarded_exit() {
     let cluster = TestCluster::start_cluster("--hosts 3");
     cluster.start_match("one", MEMBER_OPTIONS);
     cluster.run_command("match stop one");
     // A deposed primary leaves one of these, depending on its release.
-    let directory = get_match_directory(&cluster, "host-3");
+    let directory = get_legacy_directory(&cluster, "host-3");
+    kill_hosts(&cluster, &["host-3"]);
     fs::create_dir_all(directory.join("files/home/match")).unwrap();
     fs::write(directory.join("files/home/match/result.txt"), "discarded").unwrap();
     let arguments = "--create --file files.0123456789abcdef.tar --directory files home".split(' ');
     expect_success(Command::new("tar").args(arguments).current_dir(&directory));
+    cluster.restart_dead_agents();
     cluster.run_command("host drain host-1");
     kill_hosts(&cluster, &["host-1", "host-2"]);
-    assert_complete_results(&cluster);
-}
-
-#[test]
-fn the_primary_of_an_aborted_match_takes_the_files_of_the_backup() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    cluster.signal_host("host-1", Signal::STOP);
-    assert!(cluster.read_json("match stop one --timeout 0s")["exit_status"]["aborted"].is_string());
-    cluster.signal_host("host-1", Signal::CONT);
-    let expected = fs::read(wait_for_archive(&cluster, "host-2")).unwrap();
-    wait_for_archive(&cluster, "host-1");
-    assert!(
-        fs::read(get_match_directory(&cluster, "host-1").join("files.tar")).unwrap() == expected
-    );
-}
-
-#[test]
-fn serves_the_files_of_the_backup_if_those_of_the_primary_are_unreadable() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    cluster.run_command("match stop one");
-    // A directory can be opened, but not read.
-    let archive = wait_for_archive(&cluster, "host-1");
-    fs::remove_file(&archive).and_then(|()| fs::create_dir(&archive)).unwrap();
     assert_complete_results(&cluster);
 }
 
@@ -331,23 +146,23 @@ fn a_lost_match_has_the_output_of_its_spare() {
     cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
     let [first, second, spare] =
         ["host-1", "host-2", "host-3"].map(|host| get_match_directory(&cluster, host));
-    let read_copy = |name| fs::read(spare.join(name)).unwrap_or_default();
+    let read_copy = |stream| read_stream(&spare, stream);
     wait_until(
-        || read_copy("console").len() > 100 && cluster.get_match("one")["spare"] == "host-3",
+        || read_copy(Stream::Console).len() > 100 && cluster.get_match("one")["spare"] == "host-3",
         TIMEOUT,
     );
-    let [output, recording] = ["console", "recording"].map(read_copy);
+    let [output, recording] = Stream::ALL.map(read_copy);
     kill_hosts(&cluster, &["host-1", "host-2"]);
-    for path in [first, second].iter().flat_map(|it| [it.join("console"), it.join("recording")]) {
-        File::options().write(true).open(path).unwrap().set_len(20).unwrap();
-    }
+    [first, second].iter().for_each(|directory| retain_ranges(directory, &[0..10, 10..20]));
+    cluster.signal_host("host-3", Signal::STOP);
     cluster.restart_dead_agents();
     wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+    cluster.expect_failure("match logs one", "may continue after offset");
+    cluster.signal_host("host-3", Signal::CONT);
+    wait_until(|| cluster.get_host_state("host-3") == "up", TIMEOUT);
     assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
     cluster.run_command("match recording one --output one.recording");
     assert!(fs::read(cluster.get_path("one.recording")).unwrap().starts_with(&recording));
-    cluster.signal_host("host-3", Signal::STOP);
-    cluster.expect_failure("match logs one", "may continue after offset");
 }
 
 /// Returns a cluster with the match `one`, the host of its second spare, and output that this host stores.
@@ -361,11 +176,9 @@ async fn start_with_second_spare() -> (TestCluster, String, Vec<u8>) {
     };
     wait_until_async(has_second_spare, TIMEOUT).await;
     let host = host.into_inner().unwrap();
-    let path = get_match_directory(&cluster, &host).join("console");
-    wait_until(|| fs::metadata(&path).is_ok_and(|file| file.len() > 100), TIMEOUT);
-    let output = fs::read(&path).unwrap();
-    // A later write shows that `output` has its checksums.
-    wait_until(|| fs::read(&path).unwrap().len() > output.len(), TIMEOUT);
+    let directory = get_match_directory(&cluster, &host);
+    wait_until(|| read_stream(&directory, Stream::Console).len() > 100, TIMEOUT);
+    let output = read_stream(&directory, Stream::Console);
     (cluster, host, output)
 }
 
@@ -375,7 +188,7 @@ fn truncate_other_copies(cluster: &TestCluster, survivor: &str) {
     hosts.retain(|host| *host != survivor);
     let directories: Vec<_> = hosts.iter().map(|host| get_match_directory(cluster, host)).collect();
     kill_hosts(cluster, &hosts);
-    directories.iter().for_each(|directory| fs::write(directory.join("console"), "").unwrap());
+    directories.iter().for_each(|directory| remove_files(directory, "console"));
     cluster.restart_dead_agents();
     wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
 }
@@ -385,8 +198,9 @@ async fn a_lost_match_has_the_output_of_its_second_spare() {
     let (cluster, host, output) = start_with_second_spare().await;
     truncate_other_copies(&cluster, &host);
     assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
-    cluster.signal_host(&host, Signal::STOP);
-    cluster.expect_failure("match logs one", "may continue after offset");
+    // What has been served is on a second disk.
+    kill_hosts(&cluster, &[&host]);
+    assert!(cluster.create_command("match logs one").output().unwrap().stdout.starts_with(&output));
 }
 
 #[tokio::test]
@@ -422,15 +236,18 @@ async fn serves_and_copies_the_results_that_release_0_2_0_has_stored() {
     cluster.run_command("match stop one");
     let hosts = ["host-1", "host-2", "host-3"];
     let directories = hosts.map(|host| get_match_directory(&cluster, host));
+    let legacy_directory = get_legacy_directory(&cluster, "host-1");
     kill_hosts(&cluster, &hosts);
     for directory in &directories {
         let _ = fs::remove_dir_all(directory);
     }
-    expect_success(Command::new("cp").arg("--recursive").args([&fixture, &directories[0]]));
+    fs::create_dir_all(legacy_directory.parent().unwrap()).unwrap();
+    expect_success(Command::new("cp").arg("--recursive").args([&fixture, &legacy_directory]));
     let arbiter = cluster.connect_arbiter().await;
     let mut record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
-    record.value.end.as_mut().unwrap().artifact_lengths =
-        Some([output.len() as u64, recording.len() as u64]);
+    let end = record.value.end.as_mut().unwrap();
+    (end.artifact_lengths, end.manifest) =
+        (Some([output.len() as u64, recording.len() as u64]), None);
     arbiter.compare_and_swap("one", record.revision, &record.value).await.unwrap();
     cluster.restart_dead_agents();
 
@@ -509,55 +326,6 @@ async fn unread_responses_block_no_other_request_on_their_connection() {
     tokio::time::timeout(TIMEOUT, read_last_response).await.unwrap();
 }
 
-#[test]
-fn the_files_of_an_aborted_match_agree_with_its_output() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    let script = "import itertools, os, socket, time
-server = socket.socket(type=socket.SOCK_DGRAM)
-server.bind(('', 7000))
-file = os.open('tick', os.O_CREAT | os.O_WRONLY, 0o644)
-for tick in itertools.count():
-    os.pwrite(file, b'%d' % tick, 0)
-    print(tick, flush=True)
-    time.sleep(0.005)";
-    let arguments =
-        format!("match start --name one --udp 7000 {MEMBER_OPTIONS} -- /usr/bin/python3 -c");
-    expect_success(cluster.create_command(&arguments).arg(script));
-    cluster.signal_host("host-2", Signal::STOP);
-    cluster.run_command("match stop one --timeout 1s");
-    cluster.run_command("match files one --output-dir files");
-    let tick = fs::read_to_string(cluster.get_path("files/home/match/tick")).unwrap();
-    assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
-
-    // The backup returns with an earlier state, and takes that of the end.
-    cluster.signal_host("host-2", Signal::CONT);
-    wait_until(|| get_match_directory(&cluster, "host-2").join("files.tar").exists(), TIMEOUT);
-    kill_hosts(&cluster, &["host-1"]);
-    cluster.run_command("match files one --output-dir copy");
-    assert_eq!(fs::read_to_string(cluster.get_path("copy/home/match/tick")).unwrap(), tick);
-    assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
-}
-
-#[test]
-fn a_third_host_copies_the_results_of_an_aborted_match() {
-    let cluster = TestCluster::start_cluster("--hosts 3");
-    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --env GREETING=saved"));
-    cluster.signal_host("host-3", Signal::STOP);
-    kill_hosts(&cluster, &["host-2"]);
-    let summary = cluster.read_json("match stop one --timeout 1s");
-    assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
-    let output = cluster.run_command("match logs one");
-    cluster.signal_host("host-3", Signal::CONT);
-    wait_for_archive(&cluster, "host-3");
-    kill_hosts(&cluster, &["host-1"]);
-    cluster.run_command("match files one --output-dir files");
-    assert_eq!(
-        fs::read(cluster.get_path("files/home/match/saves/greeting.txt")).unwrap(),
-        b"saved"
-    );
-    assert_eq!(cluster.run_command("match logs one"), output);
-}
-
 #[tokio::test]
 async fn a_drained_host_refuses_the_results_of_another_drain() {
     let cluster = TestCluster::start_cluster("--hosts 3");
@@ -582,14 +350,20 @@ async fn warns_of_the_quota_of_a_recording_that_is_written_to_a_device() {
     cluster.start_match("one", MEMBER_OPTIONS);
     cluster.run_command("match stop one");
     let length = RECORDING_QUOTA_BYTES + 1;
-    for host in ["host-1", "host-2"] {
-        let path = wait_for_archive(&cluster, host).with_file_name("recording");
-        File::options().write(true).open(path).unwrap().set_len(length).unwrap();
-    }
+    let directory = wait_for_copy(&cluster, "host-1");
+    kill_hosts(&cluster, &["host-1", "host-2"]);
     let arbiter = cluster.connect_arbiter().await;
     let mut record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
-    record.value.end.as_mut().unwrap().artifact_lengths = Some([0, length]);
+    let store = Store::open_store(directory.ancestors().nth(2).unwrap()).unwrap();
+    let copy = store.open_copy(record.value.descriptor.id);
+    copy.load_inventory(&|| ()).unwrap();
+    copy.write_bytes(Stream::Recording, 0, &vec![0; length as usize]).unwrap();
+    let manifest = record.value.end.as_mut().unwrap().manifest.as_mut().unwrap();
+    (manifest.lengths[1], manifest.hashes[1]) = (length, None);
     arbiter.compare_and_swap("one", record.revision, &record.value).await.unwrap();
+    let agent =
+        crate::shutdown::ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-1/agent.toml");
+    agent.wait_for_log("agent is ready");
     let mut command = cluster.create_command("match recording one --output /proc/self/fd/1");
     let output = command.stdout(Stdio::null()).output().unwrap();
     assert!(

@@ -67,7 +67,7 @@ impl Drop for ChildAgent<'_> {
 /// Makes `host` fail every copy of the results of `name`, until the returned file is removed.
 fn block_copies(cluster: &TestCluster, host: &str, name: &str) -> PathBuf {
     let id = get_text(&cluster.get_match(name)["id"]).to_owned();
-    let path = cluster.get_path(format!("cluster/hosts/{host}/state/matches/{id}"));
+    let path = cluster.get_path(format!("cluster/hosts/{host}/state/results/{id}"));
     let replace_directory = || {
         let _ = fs::remove_dir_all(&path);
         fs::write(&path, "not a directory").is_ok()
@@ -125,28 +125,27 @@ fn only_a_second_signal_discards_final_files_that_no_disk_takes() {
     cluster.run_command("match stop one");
     cluster.signal_host("host-2", Signal::TERM);
     agent.send_signal(Signal::TERM);
-    agent.wait_for_log("the exit waits for a disk to take final files");
+    agent.wait_for_log("the exit waits for a disk to take results");
     agent.send_signal(Signal::TERM);
     assert_eq!(agent.wait_for_exit().code(), Some(1));
     let log = agent.read_log();
-    assert!(log.contains("the exit discards final files") && !log.contains("results remain"));
+    assert!(log.contains("the exit discards results") && !log.contains("results remain"));
 }
 
 #[test]
 fn an_agent_repeats_a_refused_export_before_it_exits() {
-    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s --drain-timeout 3s");
     let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
     cluster.start_match("one", "");
     let [path, _] = ["host-1", "host-2"].map(|host| block_copies(&cluster, host, "one"));
     cluster.run_command("match stop one");
     cluster.signal_host("host-2", Signal::KILL);
-    // The next attempt is then due in 16 s.
-    wait_until(|| agent.read_log().matches("stay in the match process").count() >= 5, TIMEOUT);
-    fs::remove_file(&path).unwrap();
+    agent.wait_for_log("stay in the match process");
     agent.send_signal(Signal::TERM);
+    agent.wait_for_log("the exit waits for a disk to take results");
+    fs::remove_file(&path).unwrap();
     agent.wait_for_exit();
-    let mut entries = fs::read_dir(path).unwrap();
-    assert!(entries.any(|entry| entry.unwrap().path().extension().is_some_and(|it| it == "tar")));
+    assert!(crate::stored_results::has_archive(&path));
 }
 
 #[test]

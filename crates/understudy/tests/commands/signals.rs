@@ -128,6 +128,8 @@ fn stops_a_match_that_has_no_host_for_its_repair() {
         cluster.signal_host(failed_host, Signal::KILL);
         let summary = cluster.read_json("match stop one --timeout 1s");
         assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
+        // The results are served once a second disk has them.
+        cluster.restart_dead_agents();
         let output = cluster.run_command("match logs one");
         assert!(output.starts_with(&earlier_output) && !output.contains("end"), "{output}");
         cluster.run_command("match files one --output-dir files");
@@ -210,13 +212,26 @@ async fn refuses_signals_beyond_the_limit_but_not_a_retry_or_a_stop() {
 
 #[test]
 fn stops_a_match_whose_processes_both_hang() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
-    start_reporting_match(&cluster);
-    let processes = ["host-1", "host-2"].map(|host| cluster.signal_process(host, Signal::STOP));
-    assert!(cluster.read_json("match stop one --timeout 0s")["ended_at"].is_string());
-    cluster.expect_failure("match files one --output-dir files", "files");
-    wait_until(|| !processes.into_iter().any(is_process_alive), TIMEOUT);
-    wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
+    for should_remove in [false, true] {
+        let cluster = TestCluster::start_cluster("--hosts 2");
+        start_reporting_match(&cluster);
+        let processes = ["host-1", "host-2"].map(|host| cluster.signal_process(host, Signal::STOP));
+        assert!(cluster.read_json("match stop one --timeout 0s")["ended_at"].is_string());
+        cluster.expect_failure("match files one --output-dir files", "process does not answer");
+        if should_remove {
+            cluster.run_command("match remove one");
+        } else {
+            // The process of a replica whose files do not count has ended.
+            processes
+                .into_iter()
+                .for_each(|id| _ = rustix::process::kill_process(id, Signal::CONT));
+            let download_files =
+                || cluster.create_command("match files one --output-dir files").output();
+            wait_until(|| download_files().unwrap().status.success(), TIMEOUT);
+        }
+        wait_until(|| !processes.into_iter().any(is_process_alive), TIMEOUT);
+        wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
+    }
 }
 
 #[test]
@@ -279,5 +294,6 @@ fn an_aborted_match_keeps_the_tail_of_its_output() {
     wait_until(|| read_end().contains("reached its quota"), TIMEOUT);
     cluster.signal_host(get_text(&cluster.get_match("one")["backup"]), Signal::KILL);
     cluster.run_command("match stop one --timeout 1s");
+    cluster.restart_dead_agents();
     assert!(read_end().contains("bytes omitted]"));
 }

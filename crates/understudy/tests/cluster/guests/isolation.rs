@@ -16,7 +16,9 @@ use understudy_launcher::LocalClusterOptions;
 use understudy_operator::api::MatchState;
 use understudy_protocol::player::packet::PacketType;
 
-use super::proxied_match::{LineClient, Member, PORT_NUMBER, ProxiedMatch, build_tcp_server};
+use super::proxied_match::{
+    LineClient, Member, PORT_NUMBER, ProxiedMatch, TIMEOUT, build_tcp_server,
+};
 use crate::harness::TestContext;
 
 const SERVER_SOURCE: &str = "untrusted_server.c";
@@ -51,8 +53,9 @@ async fn a_match_that_may_read_the_directory_of_the_cluster_reads_no_key_or_stat
     );
 
     // These are the credentials, content caches and recordings of all hosts.
+    let is_recording = |path: &std::path::PathBuf| path.file_stem() == Some("recording".as_ref());
+    understudy_testing::wait_until(|| list_files(&link).iter().any(is_recording), TIMEOUT);
     let mut paths = list_files(&link);
-    assert!(paths.iter().any(|path| path.ends_with("recording")), "{paths:?}");
     paths.extend(list_files(&server.testbed.get_directory().join("hosts")));
     paths.push(server.testbed.get_admin_config_path());
     let agent_id = server.testbed.get_agent_id(0).unwrap();

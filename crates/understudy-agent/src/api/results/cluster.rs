@@ -1,0 +1,254 @@
+//! The requests of the reconciler and of downloads to the copies on other hosts, and on this one.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::http::Method;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use understudy_operator::api::{ErrorCode, MatchQuery};
+use understudy_operator::client::format_match_path;
+use understudy_operator::client::transport::{ApiRequest, decode_body};
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::records::{HostRecord, MatchRecord, ResultDigest};
+use understudy_results::{
+    Candidate, Cluster, Goal, HostError, Inventory, Order, Stream, Survey, Task, list_holders,
+    reconcile_copies,
+};
+
+use super::orders::{PartQuery, read_local_archive, read_local_stream, run_order};
+use super::previous_release::{self, is_previous_release};
+use crate::api::ApiState;
+use crate::api::error::{ApiResult, RequestError};
+use crate::api::forward::SHORT_PROBE_TIMEOUT;
+use crate::api::host_table::{AgentCondition, HostEntry};
+use crate::results::Frames;
+
+/// Output commits on all members of a match, or on this many of them.
+const MAX_COMMIT_QUORUM: usize = 3;
+
+/// The hosts of the cluster, for requests about one match.
+pub(super) struct MatchHosts {
+    pub state: Arc<ApiState>,
+    pub match_id: MatchId,
+    pub match_name: String,
+    /// The agents of the members, while the match runs.
+    pub member_agents: Vec<AgentId>,
+    /// The hosts that are preferred for a copy: the holders, and then those of the spares.
+    preferred_hosts: Vec<String>,
+    /// The hosts that have been looked up. One that is not registered has `None`.
+    entries: Mutex<HashMap<String, Option<HostEntry>>>,
+}
+
+impl MatchHosts {
+    pub fn new(state: Arc<ApiState>, match_id: MatchId, match_name: &str) -> Self {
+        let (match_name, preferred_hosts) = (match_name.into(), Vec::new());
+        Self {
+            state,
+            match_id,
+            match_name,
+            member_agents: Vec::new(),
+            preferred_hosts,
+            entries: Mutex::default(),
+        }
+    }
+
+    /// Runs the reconciler once for `record`.
+    pub async fn survey_match(
+        state: &Arc<ApiState>,
+        record: &MatchRecord,
+        spare_hosts: Vec<String>,
+        goal: Goal<'_>,
+    ) -> (Self, Survey) {
+        let mut hosts = Self::new(state.clone(), record.descriptor.id, &record.descriptor.name);
+        hosts.preferred_hosts = list_holders(record).chain(&spare_hosts).cloned().collect();
+        let members = record.list_members().filter(|_| record.end.is_none());
+        hosts.member_agents = members.map(|member| member.host.agent).collect();
+        // A request to a silent host takes a second to fail.
+        let entries = join_all(list_holders(record).map(|name| hosts.find_entry(name))).await;
+        let is_silent = |entry: &ApiResult<_>| {
+            matches!(entry, Ok(Some(HostEntry { condition: AgentCondition::Silent, .. })))
+        };
+        let holders = list_holders(record).zip(&entries).filter(|(_, entry)| !is_silent(entry));
+        let mut first_hosts: Vec<_> = holders.map(|(name, _)| name.clone()).collect();
+        if state.node.get_results().store.find_copy(hosts.match_id).is_some() {
+            first_hosts.insert(0, state.host_name.clone());
+        }
+        let quorum = record.list_members().count().min(MAX_COMMIT_QUORUM);
+        let task = Task { record, goal, quorum, first_hosts, spare_hosts };
+        let survey = reconcile_copies(&hosts, task).await;
+        (hosts, survey)
+    }
+
+    async fn find_entry(&self, name: &str) -> ApiResult<Option<HostEntry>> {
+        if let Some(entry) = self.entries.lock().get(name) {
+            return Ok(entry.clone());
+        }
+        let entry = match self.state.find_heard_host(name) {
+            Some(entry) => Some(entry),
+            None => self.state.find_host(name).await?,
+        };
+        self.entries.lock().insert(name.into(), entry.clone());
+        Ok(entry)
+    }
+
+    /// Returns the host `name` if it may answer, or `None` if it is this host.
+    pub async fn find_remote_host(&self, name: &str) -> ApiResult<Option<HostRecord>> {
+        if name == self.state.host_name {
+            return Ok(None);
+        }
+        match self.find_entry(name).await? {
+            None => {
+                Err(RequestError::new(ErrorCode::NotFound, format!("host {name} does not exist")))
+            }
+            Some(entry) if entry.condition > AgentCondition::Silent => {
+                Err(RequestError::new(ErrorCode::HostUnavailable, format!("host {name} is down")))
+            }
+            Some(entry) => Ok(Some(entry.record.value)),
+        }
+    }
+
+    pub fn create_request(&self, method: Method, suffix: &str) -> ApiResult<ApiRequest> {
+        Ok(ApiRequest::new(method, format_match_path(&self.match_name, suffix)?))
+    }
+
+    pub fn create_query(&self) -> MatchQuery {
+        MatchQuery { id: Some(self.match_id.to_string()) }
+    }
+
+    fn create_part_request(
+        &self,
+        suffix: &str,
+        range: Range<u64>,
+        hash: Option<&String>,
+    ) -> ApiResult<ApiRequest> {
+        let query = PartQuery {
+            id: self.match_id,
+            start: range.start,
+            end: range.end,
+            hash: hash.cloned(),
+        };
+        Ok(self.create_request(Method::GET, &format!("/results/{suffix}"))?.set_query(&query))
+    }
+
+    async fn exchange_order(&self, name: &str, order: &Order) -> ApiResult<Inventory> {
+        match self.find_remote_host(name).await? {
+            // The order may fetch through these methods.
+            None => Ok(Box::pin(run_order(self, order)).await),
+            Some(host) if is_previous_release(&host) => {
+                previous_release::read_inventory(self, &host, order).await
+            }
+            Some(host) => {
+                let request = self.create_request(Method::POST, "/results")?;
+                let request = request.set_query(&self.create_query()).set_body(order);
+                let response =
+                    self.state.forward_request(&host, request, SHORT_PROBE_TIMEOUT).await?;
+                Ok(decode_body(response.body())?)
+            }
+        }
+    }
+
+    /// Returns verified bytes of `stream` on the host `name`, from the start of `range` on. It fails if there are none.
+    pub async fn read_stream(
+        &self,
+        name: &str,
+        stream: Stream,
+        range: Range<u64>,
+    ) -> ApiResult<Bytes> {
+        let mut bytes = match self.find_remote_host(name).await? {
+            None => read_local_stream(&self.state, self.match_id, stream, range.clone()).await?,
+            Some(host) if is_previous_release(&host) => {
+                previous_release::read_chunk(self, &host, stream, range.start, false).await?.bytes
+            }
+            Some(host) => {
+                let request =
+                    self.create_part_request(stream.get_file_name(), range.clone(), None)?;
+                self.state.forward_request(&host, request, SHORT_PROBE_TIMEOUT).await?.into_body()
+            }
+        };
+        bytes.truncate((range.end - range.start) as usize);
+        match bytes.is_empty() {
+            true => Err(RequestError::new(
+                ErrorCode::NotFound,
+                format!("host {name} has not stored them"),
+            )),
+            false => Ok(bytes),
+        }
+    }
+
+    /// Returns verified bytes of the archive with `digest` on the disk of the host `name`, from `offset` on.
+    pub async fn read_archive(
+        &self,
+        name: &str,
+        digest: &ResultDigest,
+        offset: u64,
+    ) -> ApiResult<Bytes> {
+        let Some(host) = self.find_remote_host(name).await? else {
+            return read_local_archive(&self.state, self.match_id, digest.clone(), offset).await;
+        };
+        let request =
+            self.create_part_request("files", offset..digest.length, Some(&digest.hash))?;
+        Ok(self.state.forward_request(&host, request, SHORT_PROBE_TIMEOUT).await?.into_body())
+    }
+
+    /// Returns the archive with `digest` from a match process on the host `name`. The caller verifies it.
+    pub async fn repeat_export(&self, name: &str, digest: &ResultDigest) -> ApiResult<Frames> {
+        let Some(host) = self.find_remote_host(name).await? else {
+            return Ok(self
+                .state
+                .node
+                .get_results()
+                .exports
+                .repeat_export(self.match_id, digest)
+                .await?);
+        };
+        let request = self.create_part_request("export", 0..digest.length, Some(&digest.hash))?;
+        let body = self.state.forward_download(&host, request).await?.into_body();
+        Ok(body.into_data_stream().err_into().boxed())
+    }
+}
+
+impl Cluster for MatchHosts {
+    async fn send_order(&self, host: &str, order: &Order) -> Result<Inventory, HostError> {
+        self.exchange_order(host, order).await.map_err(|error| HostError {
+            is_permanent: matches!(self.entries.lock().get(host), Some(None)),
+            message: error.0.message,
+        })
+    }
+
+    async fn list_candidates(&self) -> Result<Vec<Candidate>, String> {
+        let table = self.state.read_all_hosts().await.map_err(|error| error.0.message)?;
+        let find_rank = |name: &String| self.preferred_hosts.iter().position(|it| it == name);
+        let used_hosts: Vec<_> = (table.0.iter())
+            .filter(|(name, it)| find_rank(name).is_some() && it.condition == AgentCondition::Live)
+            .map(|(_, entry)| &entry.record.value.identity)
+            .collect();
+        let mut entries: Vec<_> = table.0.iter().collect();
+        // The hash makes all agents choose the same hosts for a match, and different ones for different matches.
+        entries.sort_by_cached_key(|(name, entry)| {
+            let host = &entry.record.value;
+            let hash = foldhash::quality::FixedState::default().hash_one((self.match_id, name));
+            let rank = find_rank(name).unwrap_or(usize::MAX);
+            let separation =
+                Reverse(used_hosts.iter().map(|it| it.get_separation(&host.identity)).min());
+            (entry.condition, host.fault.is_some(), rank, host.is_cordoned, separation, hash)
+        });
+        let candidates = entries.iter().map(|(name, entry)| Candidate {
+            name: (*name).clone(),
+            accepts_copies: !is_previous_release(&entry.record.value)
+                && match find_rank(name) {
+                    Some(_) => entry.condition <= AgentCondition::Silent,
+                    None => entry.condition == AgentCondition::Live,
+                },
+            is_draining: entry.record.value.is_draining,
+        });
+        let candidates = candidates.collect();
+        self.entries.lock().extend(table.0.into_iter().map(|(name, entry)| (name, Some(entry))));
+        Ok(candidates)
+    }
+}

@@ -1,0 +1,137 @@
+//! Reads the saved bytes of the output or the recording of a match, each from any host that has them.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use understudy_results::{Cluster, Goal, Order, Stream};
+
+use super::reconciliation::Reconciliation;
+use crate::api::error::ApiResult;
+use crate::api::records::MatchView;
+use crate::api::{ApiState, POLL_INTERVAL};
+
+pub(super) struct StreamReader {
+    outcome: Reconciliation,
+    stream: Stream,
+}
+
+/// Returns whether a member of the running match has answered.
+fn has_member(outcome: &Reconciliation) -> bool {
+    outcome.view.get_record().end.is_none()
+        && outcome.survey.list_inventories().any(|(_, inventory)| inventory.has_member)
+}
+
+async fn save_stream(
+    state: &Arc<ApiState>,
+    view: MatchView,
+    stream: Stream,
+    offset: u64,
+) -> ApiResult<Reconciliation> {
+    let is_done = |outcome: &Reconciliation| {
+        let survey = &outcome.survey;
+        let (saved_length, length) = (survey.get_saved_length(stream), survey.get_length(stream));
+        match has_member(outcome) {
+            true => saved_length >= length || survey.has_reached_quorum(),
+            false => {
+                (offset < saved_length && !survey.list_sources(stream, offset).is_empty())
+                    || (offset >= length && survey.find_final_lengths().is_some())
+            }
+        }
+    };
+    Reconciliation::run_until(state, view, Goal::ServeStream(stream, offset), is_done).await
+}
+
+impl StreamReader {
+    /// Has a quorum sync the bytes from `offset` on. If `should_wait` is set and a running match has none,
+    /// it waits briefly for some.
+    pub async fn open_reader(
+        state: &Arc<ApiState>,
+        view: MatchView,
+        stream: Stream,
+        offset: u64,
+        should_wait: bool,
+    ) -> ApiResult<Self> {
+        let mut outcome = save_stream(state, view, stream, offset).await?;
+        if should_wait && has_member(&outcome) && offset >= outcome.survey.get_saved_length(stream)
+        {
+            let member = outcome.survey.list_inventories().find(|(_, it)| it.has_member);
+            let order = Order { awaited_offset: Some((stream, offset)), ..Order::default() };
+            if let Some((host, _)) = member.filter(|_| offset >= outcome.survey.get_length(stream))
+            {
+                // The next survey finds any failure.
+                let _ = outcome.hosts.send_order(host, &order).await;
+            } else {
+                tokio::time::sleep(4 * POLL_INTERVAL).await;
+            }
+            outcome = save_stream(state, outcome.view, stream, offset).await?;
+        }
+        Ok(Self { outcome, stream })
+    }
+
+    /// Returns the number of bytes that a download has: the saved ones while the match runs, and else all.
+    pub fn get_length(&self) -> u64 {
+        match has_member(&self.outcome) {
+            true => self.outcome.survey.get_saved_length(self.stream),
+            false => self.outcome.survey.get_length(self.stream),
+        }
+    }
+
+    /// Returns whether no byte will ever follow `offset`.
+    pub fn is_at_end(&self, offset: u64) -> bool {
+        self.outcome
+            .survey
+            .find_final_lengths()
+            .is_some_and(|it| offset >= it[self.stream as usize])
+    }
+
+    /// Returns the bytes at `offset`. They are empty only from [`Self::get_length`] on.
+    pub async fn read_bytes(&mut self, offset: u64) -> ApiResult<Bytes> {
+        if let Ok(bytes) = self.read_saved_bytes(offset).await {
+            return Ok(bytes);
+        }
+        // A source may have failed or found damage, or the match may have moved or ended.
+        let state = self.outcome.hosts.state.clone();
+        let view = state.reread_match(&self.outcome.view).await?;
+        self.outcome = save_stream(&state, view, self.stream, offset).await?;
+        self.read_saved_bytes(offset).await
+    }
+
+    async fn read_saved_bytes(&self, offset: u64) -> ApiResult<Bytes> {
+        let (Reconciliation { view, hosts, survey }, stream) = (&self.outcome, self.stream);
+        let subject = format!("the {} of match {}", stream.get_description(), hosts.match_name);
+        let (saved_length, is_running) =
+            (survey.get_saved_length(stream), view.get_record().end.is_none());
+        if let Some(gap) = survey.find_gap(stream, offset).filter(|gap| gap.start == offset) {
+            let (start, end) = (gap.start, gap.end);
+            let problem = format!(
+                "{subject} lacks the bytes from offset {start} to {end}: no host that answers has them"
+            );
+            return Err(self.outcome.create_error(&problem, false));
+        }
+        if offset < saved_length {
+            let mut reasons = Vec::new();
+            for (host, end) in survey.list_sources(stream, offset) {
+                match hosts.read_stream(host, stream, offset..end.min(saved_length)).await {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(error) => reasons.push(error.0.message),
+                }
+            }
+            let problem =
+                format!("cannot read {subject} from offset {offset} on: {}", reasons.join("; "));
+            return Err(self.outcome.create_error(&problem, true));
+        }
+        if has_member(&self.outcome) || self.is_at_end(offset) {
+            return Ok(Bytes::new());
+        }
+        let problem = match offset < survey.get_length(stream)
+            && survey.find_final_lengths().is_some()
+        {
+            true => format!(
+                "{subject} is not saved from offset {offset} on: fewer than {} disks have synced it",
+                survey.get_quorum()
+            ),
+            false => format!("{subject} may continue after offset {offset}"),
+        };
+        Err(self.outcome.create_error(&problem, is_running || offset < survey.get_length(stream)))
+    }
+}

@@ -1,0 +1,17 @@
+//! The results of matches: console output, recordings and final files.
+//!
+//! The [`Store`] keeps the copies of one host as immutable, hashed chunks. [`reconcile_copies`] asks hosts
+//! for an [`Inventory`], and sends them an [`Order`] for what they lack, until a commit quorum has synced
+//! each byte. It does no I/O itself. See journal/results.md.
+
+mod messages;
+mod reconciler;
+mod store;
+
+pub use self::messages::{
+    Archive, ArchiveOrigin, ByteRanges, Export, Inventory, Order, Stream, StreamInventory,
+};
+pub use self::reconciler::{
+    Candidate, Cluster, Goal, HostError, Survey, Task, list_holders, reconcile_copies,
+};
+pub use self::store::{ArchiveWriter, DigestWriter, MAX_READ_BYTES, MatchCopy, Store};

@@ -1,0 +1,176 @@
+//! Archives of final files. Each is one file of full chunks, which gets its name only after a successful sync.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tempfile::NamedTempFile;
+use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::records::ResultDigest;
+
+use super::chunk::{ChunkKey, HEADER_BYTES, MAX_PAYLOAD_BYTES, create_damage_error, read_span};
+use super::directory::{Directory, parse_identifier};
+use super::{MAX_READ_BYTES, MatchCopy};
+use crate::{Archive, ArchiveOrigin};
+
+const KIND: &str = "files";
+const ENCODED_CHUNK_BYTES: u64 = (HEADER_BYTES + MAX_PAYLOAD_BYTES) as u64;
+
+/// Computes the [`ResultDigest`] of the bytes that are written to it.
+#[derive(Default)]
+pub struct DigestWriter(blake3::Hasher);
+
+impl DigestWriter {
+    /// Returns the digest of the bytes so far.
+    pub fn finish_digest(&self) -> ResultDigest {
+        ResultDigest { length: self.0.count(), hash: self.0.finalize().to_hex()[..32].into() }
+    }
+}
+
+impl Write for DigestWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// An archive on the disk. Its name is `files.ID.ORIGIN.IS_IMPORTED.CONSOLE_LENGTH.RECORDING_LENGTH.LENGTH.HASH`.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct ArchiveFile {
+    id: u64,
+    pub archive: Archive,
+}
+
+impl ArchiveFile {
+    pub fn parse_name(name: &str) -> Option<Self> {
+        let parts: Vec<_> = name.split('.').collect();
+        let [KIND, id, origin, is_imported, console_length, recording_length, length, hash] =
+            parts[..]
+        else {
+            return None;
+        };
+        let archive = Archive {
+            origin: match origin {
+                "copy" => ArchiveOrigin::Copy,
+                "directory" => ArchiveOrigin::Directory,
+                replica => ArchiveOrigin::Replica(ReplicaId(parse_identifier(replica)?)),
+            },
+            stream_lengths: [console_length.parse().ok()?, recording_length.parse().ok()?],
+            digest: ResultDigest { length: length.parse().ok()?, hash: hash.into() },
+            is_imported: is_imported == "1",
+        };
+        Some(Self { id: parse_identifier(id)?, archive })
+    }
+
+    pub fn get_path(&self, directory: &Directory) -> PathBuf {
+        let Archive {
+            origin,
+            stream_lengths: [console_length, recording_length],
+            digest,
+            is_imported,
+        } = &self.archive;
+        let origin = match origin {
+            ArchiveOrigin::Copy => "copy".into(),
+            ArchiveOrigin::Directory => "directory".into(),
+            ArchiveOrigin::Replica(replica) => replica.to_string(),
+        };
+        let (id, is_imported, ResultDigest { length, hash }) =
+            (self.id, u8::from(*is_imported), digest);
+        directory.path.join(format!(
+            "{KIND}.{id:016x}.{origin}.{is_imported}.{console_length}.{recording_length}.{length}.{hash}"
+        ))
+    }
+
+    /// Returns the verified bytes from `offset` to the end of a chunk, and at most [`MAX_READ_BYTES`].
+    pub fn read_bytes(&self, directory: &Directory, offset: u64) -> io::Result<Vec<u8>> {
+        let (payload_bytes, length) = (MAX_PAYLOAD_BYTES as u64, self.archive.digest.length);
+        if offset >= length {
+            return Ok(Vec::new());
+        }
+        let first_index = offset / payload_bytes;
+        let end_index =
+            length.div_ceil(payload_bytes).min(first_index + MAX_READ_BYTES / payload_bytes);
+        let end = length.min(end_index * payload_bytes);
+        let positions = first_index * ENCODED_CHUNK_BYTES..end + end_index * HEADER_BYTES as u64;
+        let span = read_span(&File::open(self.get_path(directory))?, positions)?;
+        let key = ChunkKey::new(directory.match_id, KIND, self.id);
+        let (mut bytes, mut rest) = (Vec::with_capacity((end - offset) as usize), &span[..]);
+        while let next_offset = offset + bytes.len() as u64
+            && next_offset < end
+        {
+            let chunk = (key.decode_chunk(rest))
+                .filter(|chunk| chunk.get_range().contains(&next_offset))
+                .ok_or_else(|| create_damage_error("archive", next_offset))?;
+            bytes.extend_from_slice(&chunk.payload[(next_offset - chunk.offset) as usize..]);
+            rest = &rest[chunk.get_encoded_length()..];
+        }
+        Ok(bytes)
+    }
+}
+
+/// Stores an archive. Dropping it leaves no file.
+pub struct ArchiveWriter<'a> {
+    copy: &'a MatchCopy,
+    id: u64,
+    key: ChunkKey,
+    file: NamedTempFile,
+    offset: u64,
+    payload: Vec<u8>,
+}
+
+impl<'a> ArchiveWriter<'a> {
+    pub(super) fn new(copy: &'a MatchCopy, directory: &Arc<Directory>) -> io::Result<Self> {
+        directory.create_directory()?;
+        let (id, file) = (fastrand::u64(..), NamedTempFile::new_in(&directory.path)?);
+        let key = ChunkKey::new(directory.match_id, KIND, id);
+        Ok(Self { copy, id, key, file, offset: 0, payload: Vec::new() })
+    }
+
+    fn write_chunk(&mut self) -> io::Result<()> {
+        self.file.as_file().write_all(&self.key.encode_chunk(self.offset, &self.payload))?;
+        self.offset += self.payload.len() as u64;
+        self.payload.clear();
+        Ok(())
+    }
+
+    /// Syncs the written bytes, and adds them to the inventory as `archive`. The caller has computed its digest.
+    /// It calls `report_sync` once only the sync remains.
+    pub fn commit_archive(
+        mut self,
+        archive: Archive,
+        report_sync: impl FnOnce(),
+    ) -> io::Result<()> {
+        if !self.payload.is_empty() {
+            self.write_chunk()?;
+        }
+        assert_eq!(self.offset, archive.digest.length);
+        report_sync();
+        self.file.as_file().sync_data()?;
+        let (archive_file, directory) =
+            (ArchiveFile { id: self.id, archive }, &self.copy.directory);
+        let path = archive_file.get_path(directory);
+        self.file.persist(&path)?;
+        directory.sync_entries().inspect_err(|_| drop(fs::remove_file(&path)))?;
+        self.copy.add_archive(archive_file);
+        Ok(())
+    }
+}
+
+impl Write for ArchiveWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let byte_count = bytes.len().min(MAX_PAYLOAD_BYTES - self.payload.len());
+        self.payload.extend_from_slice(&bytes[..byte_count]);
+        if self.payload.len() == MAX_PAYLOAD_BYTES {
+            self.write_chunk()?;
+        }
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,259 @@
+//! The reconciler on hosts that are only data, with two to four members.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use futures_util::FutureExt;
+use serde_json::json;
+use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::program::ExitStatus;
+use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, Member, ResultDigest};
+use understudy_protocol::time::WallTime;
+use understudy_results::{
+    Archive, ArchiveOrigin, ByteRanges, Candidate, Cluster, Goal, HostError, Inventory, Order,
+    Stream, Survey, Task, list_holders, reconcile_copies,
+};
+
+const LENGTH: u64 = 100;
+
+#[derive(Default, Clone)]
+struct Host {
+    inventory: Inventory,
+    is_down: bool,
+    has_failed_disk: bool,
+    /// Stands for console bytes that differ from those of the other hosts.
+    has_drifted: bool,
+}
+
+struct TestCluster(Mutex<BTreeMap<String, Host>>);
+
+impl Cluster for TestCluster {
+    async fn send_order(&self, name: &str, order: &Order) -> Result<Inventory, HostError> {
+        let mut hosts = self.0.lock().unwrap();
+        let sources: Vec<_> =
+            order.sources.iter().map(|(name, it)| (it, hosts[name].has_drifted)).collect();
+        let host = hosts.get_mut(name).unwrap();
+        if host.is_down {
+            return Err(HostError { message: format!("{name} is down"), is_permanent: false });
+        }
+        let stream = &mut host.inventory.streams[0];
+        stream.saved_length = stream.saved_length.max(order.saved_lengths[0]);
+        if !host.has_failed_disk {
+            if order.discarded_streams[0] {
+                (stream.stored, stream.synced, host.has_drifted) = Default::default();
+            }
+            for (source, has_drifted) in sources {
+                let ranges = &(&source.streams[0].stored & &order.ranges[0]) | &stream.stored;
+                host.has_drifted |= has_drifted && ranges != stream.stored;
+                stream.stored = ranges;
+            }
+            if !order.ranges[0].is_empty() {
+                stream.synced = stream.stored.clone();
+            }
+            host.inventory
+                .archives
+                .extend(order.archive.clone().filter(|_| order.should_store_archive));
+        }
+        stream.length = stream.length.max(stream.stored.last().map_or(0, |range| range.end));
+        if let Some([length, _]) = order.digest_lengths {
+            let is_whole = stream.stored.gaps(&(0..length)).next().is_none();
+            stream.digest =
+                is_whole.then(|| ResultDigest { length, hash: host.has_drifted.to_string() });
+            host.inventory.streams[1].digest =
+                Some(ResultDigest { length: 0, hash: "empty".into() });
+        }
+        Ok(host.inventory.clone())
+    }
+
+    async fn list_candidates(&self) -> Result<Vec<Candidate>, String> {
+        let describe_host = |(name, host): (&String, &Host)| Candidate {
+            name: name.clone(),
+            accepts_copies: !host.is_down,
+            is_draining: host.inventory.is_draining,
+        };
+        Ok(self.0.lock().unwrap().iter().map(describe_host).collect())
+    }
+}
+
+impl TestCluster {
+    fn new(hosts: impl IntoIterator<Item = Host>) -> Self {
+        Self(Mutex::new(
+            hosts
+                .into_iter()
+                .enumerate()
+                .map(|(index, it)| (format!("host-{index}"), it))
+                .collect(),
+        ))
+    }
+
+    fn reconcile(&self, record: &MatchRecord, goal: Goal<'_>) -> Survey {
+        let (quorum, first_hosts) =
+            (record.list_members().count().min(3), list_holders(record).cloned().collect());
+        let task = Task { record, goal, quorum, first_hosts, spare_hosts: Vec::new() };
+        reconcile_copies(self, task).now_or_never().unwrap()
+    }
+
+    fn count_hosts(&self, predicate: impl Fn(&Host) -> bool) -> usize {
+        self.0.lock().unwrap().values().filter(|host| predicate(host)).count()
+    }
+}
+
+fn create_record(member_count: u64, end: Option<MatchEnd>) -> MatchRecord {
+    let create_member = |index| {
+        let host = json!([index, format!("host-{index}"), "rack", "127.0.0.1:1", "127.0.0.1:2"]);
+        serde_json::from_value::<Member>(json!([index, host])).unwrap()
+    };
+    let descriptor = json!([1, "one", [], {}, "", 0, false, false, 0]);
+    let (primary, backup) = (create_member(0), create_member(1));
+    let fields = json!({"descriptor": descriptor, "epoch": 1, "primary": primary, "backup": backup,
+        "cause": "start", "drift_count": 0, "preemption_count": 0, "end": end});
+    let mut record: MatchRecord = serde_json::from_value(fields).unwrap();
+    record.set_members((0..member_count).map(create_member));
+    record
+}
+
+fn create_end(length: u64, final_replica: Option<u64>) -> Option<MatchEnd> {
+    let end = MatchEnd::new(MatchOutcome::Ended(ExitStatus::Exited(0)), WallTime(0));
+    Some(MatchEnd {
+        artifact_lengths: Some([length, 0]),
+        final_replica: final_replica.map(ReplicaId),
+        ..end
+    })
+}
+
+/// Returns a host with unsynced `ranges` of the output, and the archive of `replica`.
+fn create_host(ranges: ByteRanges, replica: Option<u64>) -> Host {
+    let mut host = Host::default();
+    let length = ranges.last().map_or(0, |range| range.end);
+    host.inventory.streams[0].stored = ranges;
+    host.inventory.archives.extend(replica.map(|replica| Archive {
+        origin: ArchiveOrigin::Replica(ReplicaId(replica)),
+        stream_lengths: [length, 0],
+        digest: ResultDigest { length: 1, hash: format!("files-{replica}") },
+        is_imported: false,
+    }));
+    host
+}
+
+fn create_prefix(length: u64) -> ByteRanges {
+    std::iter::once(0..length).collect()
+}
+
+#[test]
+fn a_byte_is_saved_exactly_if_a_quorum_of_disks_can_sync_it() {
+    for seed in 0..3000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (member_count, is_over) = (random.u64(2..=4), random.bool());
+        let quorum = member_count.min(3) as usize;
+        let create_random_host = |index| {
+            let ranges = (0..random.u8(..3)).map(|_| random.u64(..LENGTH)).collect::<Vec<_>>();
+            let ranges =
+                ranges.into_iter().map(|start| start.saturating_sub(40)..LENGTH.min(start + 40));
+            let is_member = index < member_count;
+            let mut host = create_host(ranges.collect(), (is_member && is_over).then_some(index));
+            (host.is_down, host.has_failed_disk) = (random.u8(..5) == 0, random.u8(..5) == 0);
+            host.inventory.has_member = is_member && !is_over;
+            host
+        };
+        let cluster = TestCluster::new((0..6).map(create_random_host));
+        let record = create_record(member_count, create_end(LENGTH, None).filter(|_| is_over));
+        let survey = cluster.reconcile(
+            &record,
+            [Goal::Replicate, Goal::ServeStream(Stream::Console, 0)][seed as usize % 2],
+        );
+
+        let (saved_length, available) = (
+            survey.get_saved_length(Stream::Console),
+            survey.list_available_ranges(Stream::Console),
+        );
+        for offset in (0..saved_length).filter(|offset| available.contains(offset)) {
+            let copy_count =
+                cluster.count_hosts(|it| it.inventory.streams[0].synced.contains(&offset));
+            assert!(copy_count >= quorum, "seed {seed}: offset {offset} has {copy_count} copies");
+        }
+        if cluster.count_hosts(|it| !it.is_down && !it.has_failed_disk) >= quorum {
+            assert!(survey.has_reached_quorum() || available.is_empty(), "seed {seed}");
+            assert!(saved_length > 0 || available.is_empty(), "seed {seed}");
+        }
+        if let Some(Ok(digest)) = survey.create_manifest().map(|manifest| manifest.files) {
+            let copy_count = cluster
+                .count_hosts(|it| it.inventory.archives.iter().any(|it| it.digest == digest));
+            assert!(copy_count >= quorum, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn one_host_serves_what_was_saved_and_nothing_after_it() {
+    let create_member = |_| {
+        let mut host = create_host(create_prefix(50), None);
+        host.inventory.has_member = true;
+        host
+    };
+    let (cluster, record) = (TestCluster::new((0..4).map(create_member)), create_record(4, None));
+    let read_saved_length = || {
+        cluster
+            .reconcile(&record, Goal::ServeStream(Stream::Console, 0))
+            .get_saved_length(Stream::Console)
+    };
+    assert_eq!(read_saved_length(), 50);
+    for (name, host) in cluster.0.lock().unwrap().iter_mut() {
+        (host.inventory.streams[0].stored, host.is_down) =
+            (create_prefix(LENGTH), name != "host-3");
+    }
+    assert_eq!(read_saved_length(), 50);
+}
+
+#[test]
+fn the_manifest_has_the_output_and_the_files_of_the_final_replica() {
+    let mut other = create_host(create_prefix(80), Some(0));
+    other.has_drifted = true;
+    let cluster =
+        TestCluster::new([other, create_host(create_prefix(LENGTH), Some(1)), Host::default()]);
+    let record = create_record(2, create_end(80, Some(1)));
+    cluster.0.lock().unwrap().get_mut("host-1").unwrap().is_down = true;
+    let survey = cluster.reconcile(&record, Goal::ServeFiles);
+    assert_eq!((survey.find_final_lengths(), survey.create_manifest()), (None, None));
+
+    cluster.0.lock().unwrap().get_mut("host-1").unwrap().is_down = false;
+    let manifest = cluster.reconcile(&record, Goal::Replicate).create_manifest().unwrap();
+    assert_eq!((manifest.lengths[0], &*manifest.files.unwrap().hash), (LENGTH, "files-1"));
+    assert_eq!(manifest.hashes[0].as_deref(), Some("false"));
+    assert!(!cluster.0.lock().unwrap()["host-0"].has_drifted);
+}
+
+#[test]
+fn a_drain_counts_no_copy_on_a_draining_host() {
+    let mut hosts = vec![create_host(create_prefix(LENGTH), Some(0)); 2];
+    hosts.resize(6, Host::default());
+    [0, 1, 2].into_iter().for_each(|index| hosts[index].inventory.is_draining = true);
+    let cluster = TestCluster::new(hosts);
+    let survey =
+        cluster.reconcile(&create_record(2, create_end(LENGTH, None)), Goal::Drain("host-0"));
+    let names: Vec<_> =
+        survey.list_complete_hosts(None).into_iter().map(|(name, _)| name).collect();
+    assert_eq!(names, ["host-3", "host-4"]);
+}
+
+#[test]
+fn an_order_survives_its_encoding_and_an_empty_range_is_an_error() {
+    let order = Order { ranges: [create_prefix(5), ByteRanges::new()], ..Order::default() };
+    assert_eq!(serde_json::from_value::<Order>(json!(order)).unwrap(), order);
+    let error = serde_json::from_value::<Order>(json!({"ranges": [[[5, 5]], []]})).unwrap_err();
+    assert_eq!(error.to_string(), "the range 5..5 is empty");
+}
+
+#[test]
+fn an_offset_beyond_the_end_has_no_gap_and_no_source() {
+    let cluster = TestCluster::new(vec![create_host(create_prefix(LENGTH), Some(0)); 2]);
+    for offset in [LENGTH, LENGTH + 1, u64::MAX] {
+        let survey = cluster.reconcile(
+            &create_record(2, create_end(LENGTH, None)),
+            Goal::ServeStream(Stream::Console, offset),
+        );
+        assert!(
+            survey.find_gap(Stream::Console, offset).is_none()
+                && survey.list_sources(Stream::Console, offset).is_empty()
+        );
+    }
+}
