@@ -13,7 +13,7 @@ use crate::clock::{NEVER, read_wall_time};
 use crate::load::Load;
 use crate::load::plan::{LoadOptions, MatchPlan};
 use crate::load::starter::MatchStarter;
-use crate::recording::{AffectedMatch, FailureKind, FaultRecord};
+use crate::recording::{AffectedMatch, FailureKind, FaultRecord, MemberLoss};
 use crate::testbed::{DiskContent, Testbed};
 
 /// The time after a fault in which the operator API is left alone, so that polling does not
@@ -22,6 +22,15 @@ const QUIET_PERIOD: Duration = Duration::from_millis(600);
 /// The freeze of a fault begins with the last update before it. The preceding window ends this much
 /// earlier, so that it does not contain that freeze.
 const WINDOW_SEPARATION: Duration = TICK_INTERVAL.saturating_mul(2);
+
+/// Returns the hosts of the members of a match, the primary first. An agent of release 0.2.0 reports
+/// only the first three.
+pub fn list_member_hosts(info: &MatchInfo) -> Vec<&String> {
+    match info.members.is_empty() {
+        true => [&info.primary, &info.backup, &info.spare].into_iter().flatten().collect(),
+        false => info.members.iter().collect(),
+    }
+}
 
 /// A testbed under load.
 pub struct Experiment<'a> {
@@ -57,14 +66,21 @@ impl<'a> Experiment<'a> {
     /// Returns the matches that have their primary or their backup on one of `host_indexes`.
     pub fn list_affected_matches(&self, host_indexes: &[usize]) -> Vec<AffectedMatch> {
         let hosts = self.testbed.list_hosts();
-        let is_failed = |name: &Option<String>| {
-            host_indexes.iter().any(|&index| Some(&hosts[index].name) == name.as_ref())
+        let is_failed =
+            |name: &String| host_indexes.iter().any(|&index| hosts[index].name == *name);
+        let describe_match = |info: &MatchInfo| {
+            let members = list_member_hosts(info);
+            let loss = MemberLoss {
+                member_count: members.len(),
+                lost_count: members.into_iter().filter(|name| is_failed(name)).count(),
+                has_lost_primary: info.primary.iter().any(is_failed),
+            };
+            AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch), loss: Some(loss) }
         };
+        let matches = self.matches.iter();
         let affected =
-            self.matches.iter().filter(|info| is_failed(&info.primary) || is_failed(&info.backup));
-        affected
-            .map(|info| AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) })
-            .collect()
+            matches.filter(|info| info.primary.iter().chain(&info.backup).any(is_failed));
+        affected.map(describe_match).collect()
     }
 
     /// Records a fault that has just taken effect, and closes the window of the preceding one.

@@ -102,9 +102,7 @@ pub async fn fail_with_etcd_leader(
 pub async fn stop_etcd(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let has_takeover = fault.kind == FaultKind::EtcdOutageTakeover;
     let host_indexes = if has_takeover { &[fault.host_index][..] } else { &[] };
-    let etcd = experiment.testbed.get_etcd()?;
-    let member_count = etcd.get_endpoints().len();
-    (0..member_count).try_for_each(|index| etcd.stop_member(index))?;
+    experiment.testbed.stop_etcd()?;
     let takeover_delay = fault.duration.mul_f64(fault.random.f64().powi(3) / 2.0);
     if has_takeover {
         sleep(takeover_delay).await;
@@ -112,9 +110,7 @@ pub async fn stop_etcd(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -
     experiment.stop_hosts(&format_choice(&fault.kind), host_indexes)?;
     sleep(fault.duration).await;
 
-    let etcd = experiment.testbed.get_etcd()?;
-    (0..member_count).try_for_each(|index| etcd.continue_member(index))?;
-    etcd.find_leader().await?;
+    experiment.testbed.continue_etcd().await?;
     if has_takeover {
         experiment.record_blocked_interval()?;
     }

@@ -4,7 +4,7 @@ mod hang;
 mod host;
 mod leaks;
 mod partition;
-mod replica;
+pub(crate) mod replica;
 
 use std::time::Duration;
 

@@ -12,14 +12,13 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::sleep;
 use understudy_operator::api::MatchInfo;
-use understudy_protocol::ids::Epoch;
 use understudy_protocol::spare::SpareMode;
 
 use super::{Fault, FaultKind};
 use crate::clock::read_wall_time;
 use crate::experiment::Experiment;
 use crate::load::plan::{MatchPlan, format_choice};
-use crate::recording::{AffectedMatch, FailureKind};
+use crate::recording::FailureKind;
 use crate::testbed::{DiskContent, SETTLE_TIMEOUT, Testbed};
 use crate::wait::wait_until;
 
@@ -27,7 +26,7 @@ const STALE_SPARE_AGE: Duration = Duration::from_secs(2);
 const CORRUPTED_WORD_COUNT: usize = 16;
 
 /// The words that were written into a process, each with its address.
-struct Corruption {
+pub struct Corruption {
     memory: File,
     words: [([u8; 8], u64); CORRUPTED_WORD_COUNT],
 }
@@ -35,9 +34,18 @@ struct Corruption {
 impl Corruption {
     /// Returns whether the process still exists and holds one of the words.
     fn is_present(&self) -> bool {
+        self.has_word(&self.memory)
+    }
+
+    /// Returns whether `process`, a copy of the same match, holds one of the words.
+    pub fn is_present_in(&self, process: &ReplicaProcess) -> Result<bool> {
+        Ok(self.has_word(&File::open(format!("/proc/{}/mem", process.process_id))?))
+    }
+
+    fn has_word(&self, memory: &File) -> bool {
         self.words.iter().any(|(word, address)| {
             let mut actual = [0; 8];
-            self.memory.read_exact_at(&mut actual, *address).is_ok() && actual == *word
+            memory.read_exact_at(&mut actual, *address).is_ok() && actual == *word
         })
     }
 
@@ -55,7 +63,7 @@ impl Corruption {
 
 /// A match process. Its descriptor keeps signals from reaching a process that reuses the id.
 pub struct ReplicaProcess {
-    process_id: i32,
+    pub process_id: i32,
     descriptor: OwnedFd,
 }
 
@@ -80,21 +88,23 @@ impl ReplicaProcess {
             let host = select_host(info)
                 .as_deref()
                 .with_context(|| format!("match {} lacks the copy", info.name))?;
-            let replicas = experiment.testbed.get_client().list_replicas(host).await?;
-            let replica = replicas
-                .iter()
-                .filter(|replica| replica.name == info.name)
-                .find_map(|replica| replica.process_id);
-            let process_id = replica
-                .with_context(|| format!("{host} has no copy of match {}", info.name))?
-                .cast_signed();
-            let descriptor = pidfd_open(
-                Pid::from_raw(process_id).context("the copy has no process")?,
-                PidfdFlags::empty(),
-            )?;
-            Ok((info.clone(), Self { process_id, descriptor }))
+            Ok((info.clone(), Self::open_process(experiment.testbed, host, &info.name).await?))
         };
         wait_until(find_copy, SETTLE_TIMEOUT).await
+    }
+
+    /// Opens the process of the match `name` on `host`.
+    pub async fn open_process(testbed: &Testbed, host: &str, name: &str) -> Result<Self> {
+        let replicas = testbed.get_client().list_replicas(host).await?;
+        let process_id = (replicas.iter().filter(|replica| replica.name == name))
+            .find_map(|replica| replica.process_id)
+            .with_context(|| format!("{host} has no copy of match {name}"))?
+            .cast_signed();
+        let descriptor = pidfd_open(
+            Pid::from_raw(process_id).context("the copy has no process")?,
+            PidfdFlags::empty(),
+        )?;
+        Ok(Self { process_id, descriptor })
     }
 
     /// Sends `signal`, unless the agent has already ended the process.
@@ -106,12 +116,12 @@ impl ReplicaProcess {
     }
 
     /// Overwrites some words of the writable mapping that has the most resident memory.
-    fn corrupt_memory(&self, random: &mut Rng) -> Result<Corruption> {
+    pub fn corrupt_memory(&self, random: &mut Rng) -> Result<Corruption> {
         let maps = Process::new(self.process_id)?.smaps()?.into_iter();
         let writable_maps =
             maps.filter(|map| map.perms.contains(MMPermissions::WRITE | MMPermissions::PRIVATE));
         let largest = writable_maps.max_by_key(|map| map.extension.map.get("Rss").copied());
-        let (start, end) = largest.context("the spare has no writable memory")?.address;
+        let (start, end) = largest.context("the process has no writable memory")?.address;
         let memory = File::options()
             .read(true)
             .write(true)
@@ -123,7 +133,10 @@ impl ReplicaProcess {
     }
 }
 
-pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
+pub(super) async fn fail_member(
+    experiment: &mut Experiment<'_>,
+    fault: &mut Fault<'_>,
+) -> Result<()> {
     let (role, select_host): (_, fn(&MatchInfo) -> &Option<String>) = if fault.random.bool() {
         ("primary", |info| &info.primary)
     } else {
@@ -137,12 +150,11 @@ pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>)
         Signal::STOP
     })?;
     let description = format!("{}: {role} of {}", format_choice(&fault.kind), info.name);
-    experiment
-        .record_fault(
-            description,
-            vec![AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) }],
-        )
-        .kind = (fault.kind == FaultKind::ReplicaStop).then_some(FailureKind::Hang);
+    let host_index = experiment.testbed.find_host(select_host(&info).as_deref())?;
+    let mut affected_matches = experiment.list_affected_matches(&[host_index]);
+    affected_matches.retain(|affected| affected.name == info.name);
+    experiment.record_fault(description, affected_matches).kind =
+        (fault.kind == FaultKind::ReplicaStop).then_some(FailureKind::Hang);
 
     let check_replaced = async || {
         let epoch = experiment.testbed.get_client().get_match(&info.name).await?.summary.epoch;
@@ -155,7 +167,7 @@ pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>)
     experiment.await_recovery().await
 }
 
-pub async fn fail_spare_and_primary(
+pub(super) async fn fail_spare_and_primary(
     experiment: &mut Experiment<'_>,
     fault: &mut Fault<'_>,
 ) -> Result<()> {

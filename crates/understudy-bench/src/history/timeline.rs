@@ -84,6 +84,10 @@ pub struct Timeline {
     /// When tick 0 was due, by the wall clock of the match at its newest tick. It is constant
     /// unless that clock is making up for time in which it stood still.
     pub schedule_origin: WallTime,
+    /// When the players left, if the recording goes on with other matches. A stall without an end
+    /// is in no later window.
+    #[serde(default)]
+    pub observed_until: Option<WallTime>,
     first_arrival: Option<TickArrival>,
     window_start: Option<TickArrival>,
     last_arrival: Option<TickArrival>,
@@ -197,6 +201,9 @@ impl Timeline {
     /// Returns the longest gap between `start` and `end` in milliseconds, or `None` if the match
     /// was not being played then.
     pub fn compute_freeze(&self, start: WallTime, end: WallTime) -> Option<f64> {
+        if self.observed_until.is_some_and(|time| time <= start) {
+            return None;
+        }
         let stalls = self.stalls.iter().filter(|stall| stall.overlaps_interval(start, end));
         stalls.map(Stall::get_milliseconds).reduce(f64::max).or_else(|| {
             let was_played =

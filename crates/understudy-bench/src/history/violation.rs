@@ -39,15 +39,18 @@ pub enum ViolationKind {
     SlowRecovery,
     /// A player could not join, or lost its session although it kept reading.
     Disconnection,
+    /// A match with three or four members did not survive the failure of two.
+    LostMatch,
 }
 
 /// The promises, with a summary of each.
-pub const PROMISES: [(&str, &str); 5] = [
+pub const PROMISES: [(&str, &str); 6] = [
     ("P1", "no rollback and no unprotected output"),
     ("P2", "each input is applied exactly once"),
     ("P3", "updates arrive in order, with no gap or duplicate"),
     ("P4", "one copy of a match sends at a time"),
     ("P5", "a match resumes within 3 s"),
+    ("P6", "a match survives the loss of any two members"),
 ];
 
 impl ViolationKind {
@@ -59,6 +62,7 @@ impl ViolationKind {
             Self::Gap | Self::Duplicate => "P3",
             Self::StaleEpoch | Self::ConcurrentEpochs => "P4",
             Self::SlowRecovery | Self::Disconnection => "P5",
+            Self::LostMatch => "P6",
         }
     }
 }

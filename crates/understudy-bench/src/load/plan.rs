@@ -43,7 +43,7 @@ pub struct LoadOptions {
     /// The memory of each match, instead of that of the profile
     #[arg(long = "memory", value_name = "MIB", value_parser = clap::value_parser!(u16).range(MEMORY_MIB_RANGE))]
     pub memory_mib: Option<u16>,
-    /// When the game reads its socket [default: both styles; wake for latency]
+    /// When the game reads its socket [default: both styles; wake where replies are timed]
     #[arg(long = "io", value_enum, value_name = "STYLE")]
     pub io_style: Option<IoStyle>,
     /// The players of each match, instead of those of the profile
@@ -52,7 +52,7 @@ pub struct LoadOptions {
     /// The inputs per second of each match, instead of those of the profile
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub input_rate: Option<u32>,
-    /// The pings per second of each match, which the game answers on receipt [default: 0; 60 for latency]
+    /// The pings per second of each match, which the game answers on receipt [default: 0; 60 where replies are timed]
     #[arg(long, value_name = "N", value_parser = parse_ping_rate)]
     pub ping_rate: Option<f32>,
     /// How the spare of each match is kept up to date: auto, replay or pages [default: auto; replay and pages in turn for faults]

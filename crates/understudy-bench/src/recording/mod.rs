@@ -112,6 +112,27 @@ pub struct AffectedMatch {
     pub name: String,
     /// The epoch that the member belonged to.
     pub epoch: Epoch,
+    /// What the match lost, if the benchmark has injected the fault.
+    #[serde(default)]
+    pub loss: Option<MemberLoss>,
+}
+
+/// The members of one match that a fault has hit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberLoss {
+    /// The number of members that the match listed before the fault.
+    pub member_count: usize,
+    /// The number of those that it hit.
+    pub lost_count: usize,
+    /// Whether the primary is among them.
+    pub has_lost_primary: bool,
+}
+
+impl MemberLoss {
+    /// Returns whether this is a loss of two members that P6 covers.
+    pub fn is_covered_double_failure(self) -> bool {
+        self.lost_count == 2 && self.member_count > 2
+    }
 }
 
 /// The kinds of failure whose freezes are pooled and compared with a target separately.
@@ -132,6 +153,18 @@ pub enum FailureKind {
     Drain,
     /// A match process, the disk or the transfers of a live host hang.
     Hang,
+    /// Two hosts die at once.
+    TwoHosts,
+    /// Two racks die at once.
+    TwoRacks,
+    /// A zone dies.
+    Zone,
+    /// A host without primaries dies, pauses or is slow.
+    Follower,
+    /// The host of a primary, or of its successor, loses packets or lacks CPU.
+    SlowHost,
+    /// The memory of a member is overwritten.
+    Damage,
 }
 
 impl FailureKind {
@@ -145,6 +178,12 @@ impl FailureKind {
             Self::SecondDeath => "second death",
             Self::Drain => "drain",
             Self::Hang => "hang",
+            Self::TwoHosts => "two hosts",
+            Self::TwoRacks => "two racks",
+            Self::Zone => "zone",
+            Self::Follower => "follower",
+            Self::SlowHost => "slow host",
+            Self::Damage => "damage",
         }
     }
 }

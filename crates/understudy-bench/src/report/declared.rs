@@ -94,7 +94,7 @@ pub fn attribute_losses(
             match candidates.find(|it| it.explains_loss(lost_at, member_hosts.as_ref())) {
                 Some(attribution) => {
                     attribution.loss_times.push(lost_at);
-                    let affected = AffectedMatch { name: recorded.name.clone(), epoch };
+                    let affected = AffectedMatch { name: recorded.name.clone(), epoch, loss: None };
                     attribution.record.affected_matches.push(affected);
                 }
                 None if recorded.find_member_hosts(epoch.get_next()).is_none() => {

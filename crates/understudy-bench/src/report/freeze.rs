@@ -10,6 +10,7 @@ use understudy_protocol::records::ReconfigurationCause;
 
 use super::declared::{EARLY_TOLERANCE, round_down};
 use super::distribution::{Distribution, Milliseconds};
+use super::roles::RoleSummary;
 use super::stages::{Breakdown, Stages, collect_successor_epochs, list_stages};
 use crate::recording::{FailureKind, FaultRecord, MatchRecording, Recording};
 
@@ -109,6 +110,9 @@ pub struct FailureSummary {
     pub affected: Distribution,
     /// The freeze of the other matches.
     pub unaffected: Distribution,
+    /// The affected matches by the role that they lost.
+    #[serde(flatten)]
+    pub roles: RoleSummary,
     /// The time until every match was protected and staged again.
     pub restaging_seconds: Option<f64>,
 }
@@ -122,6 +126,9 @@ pub struct KindSummary {
     pub affected: Distribution,
     /// The freeze of the other matches.
     pub unaffected: Distribution,
+    /// The affected matches by the role that they lost.
+    #[serde(flatten)]
+    pub roles: RoleSummary,
     /// The part of the freeze that follows detection.
     pub after_detection: Distribution,
     /// The mean bytes that a reconfiguration sent to the new backup, in KiB.
@@ -139,6 +146,7 @@ impl KindSummary {
             failure_count: faults.len(),
             affected: Distribution::summarize_samples(samples.affected),
             unaffected: Distribution::summarize_samples(samples.unaffected),
+            roles: RoleSummary::summarize_faults(recording, faults.iter().copied()),
             after_detection: breakdown.after_detection,
             mean_sent_kib: breakdown.mean_seeded_mib * 1024.0,
             restaging_seconds: (faults.iter())
@@ -160,6 +168,9 @@ pub struct FreezeReport {
     pub affected: Distribution,
     /// The freeze of the other matches, pooled over all failures.
     pub unaffected: Distribution,
+    /// The affected matches by the role that they lost.
+    #[serde(flatten)]
+    pub roles: RoleSummary,
     /// The same statistic in windows of equal length before the first fault, if the run has room for them.
     pub control: Distribution,
     /// The same statistic for the unprotected binary under the same load, if that was run.
@@ -203,6 +214,7 @@ impl FreezeReport {
                 description: fault.description.clone(),
                 affected: Distribution::summarize_samples(samples.affected),
                 unaffected: Distribution::summarize_samples(samples.unaffected),
+                roles: RoleSummary::summarize_faults(recording, [fault]),
                 restaging_seconds: get_restaging_seconds(fault),
             });
         }
@@ -231,6 +243,7 @@ impl FreezeReport {
         Self {
             affected: Distribution::summarize_samples(pooled.affected),
             unaffected: Distribution::summarize_samples(pooled.unaffected),
+            roles: RoleSummary::summarize_faults(recording, &recording.faults),
             control: Distribution::summarize_samples(collect_control_samples(recording)),
             unprotected: Distribution::default(),
             whole_run: Distribution::summarize_samples(timelines().filter_map(|timeline| {
@@ -264,7 +277,7 @@ impl FreezeReport {
         }
     }
 
-    /// Returns the stalls of the machines themselves in milliseconds, which the limits of T2 to T5 allow for.
+    /// Returns the stalls of the machines themselves in milliseconds, which the limits of freezes allow for.
     pub fn get_control_excess(&self) -> f64 {
         (self.unprotected.p99_ms.0 - QUIET_CONTROL_MILLISECONDS).max(0.0)
     }
@@ -302,6 +315,7 @@ impl fmt::Display for FreezeReport {
             &format!("Freeze in ms (failures: {})", self.failures.len()),
         )?;
         self.affected.write_row(formatter, "affected matches")?;
+        self.roles.write_rows(formatter)?;
         self.unaffected.write_row(formatter, "unaffected matches")?;
         self.control.write_row(formatter, "equal windows without a fault")?;
         self.unprotected.write_row(formatter, "control: the unprotected binary")?;
@@ -310,6 +324,7 @@ impl fmt::Display for FreezeReport {
         for (kind, summary) in self.by_kind.iter().filter(|_| self.by_kind.len() > 1) {
             let label = format!("{} (failures: {})", kind.get_label(), summary.failure_count);
             summary.affected.write_row(formatter, &label)?;
+            summary.roles.write_rows(formatter)?;
             summary.unaffected.write_row(formatter, "  unaffected")?;
         }
         if (2..=MAX_LISTED_FAILURE_COUNT).contains(&self.failures.len()) {
@@ -327,7 +342,7 @@ impl fmt::Display for FreezeReport {
         if self.unprotected.count > 0 {
             writeln!(
                 formatter,
-                "  excess of the control's p99 over {QUIET_CONTROL_MILLISECONDS} ms, added to the limits of T2 to T5: {:.1} ms",
+                "  excess of the control's p99 over {QUIET_CONTROL_MILLISECONDS} ms, added to the limits of freezes: {:.1} ms",
                 self.get_control_excess()
             )?;
         }

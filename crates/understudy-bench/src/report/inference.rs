@@ -21,7 +21,9 @@ pub(super) const MAX_FAILURE_WINDOW: Duration = Duration::from_secs(30);
 pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
     let mut losses: Vec<(WallTime, AffectedMatch)> = Vec::new();
     for recorded in &recording.matches {
-        let affected = |(epoch, time)| (time, AffectedMatch { name: recorded.name.clone(), epoch });
+        let affected = |(epoch, time)| {
+            (time, AffectedMatch { name: recorded.name.clone(), epoch, loss: None })
+        };
         losses.extend(find_member_losses(recorded).into_iter().map(affected));
     }
     losses.sort_by_key(|&(time, _)| time);
@@ -59,7 +61,10 @@ pub fn attribute_second_deaths(recording: &mut Recording) {
     for recorded in &recording.matches {
         for (epoch, lost_at) in find_member_losses(recorded) {
             if !explained_epochs.contains(&(recorded.name.as_str(), epoch.get_next().0)) {
-                losses.push((lost_at, AffectedMatch { name: recorded.name.clone(), epoch }));
+                losses.push((
+                    lost_at,
+                    AffectedMatch { name: recorded.name.clone(), epoch, loss: None },
+                ));
             }
         }
     }

@@ -5,11 +5,13 @@ pub mod declared;
 pub mod distribution;
 pub mod freeze;
 pub mod inference;
+pub mod lateness;
 pub mod memory;
 pub mod operations;
 pub mod overhead;
 pub mod plot;
 pub mod promises;
+pub mod roles;
 pub mod stages;
 pub mod staging;
 pub mod sweep;
@@ -28,6 +30,7 @@ use crate::recording::Recording;
 use balance::BalanceSample;
 use distribution::Distribution;
 use freeze::{FreezeReport, collect_unprotected_samples};
+use lateness::LatenessReport;
 use memory::ResourceSample;
 use operations::OperationReport;
 use overhead::{LatencyReport, UsageRow};
@@ -69,6 +72,8 @@ pub struct Report {
     pub operations: OperationReport,
     /// The added latency.
     pub latency: Option<LatencyReport>,
+    /// The lateness of output while one follower is slow.
+    pub lateness: Option<LatenessReport>,
     /// The CPU and memory overhead.
     pub usage: Vec<UsageRow>,
     /// The use of resources over time.
@@ -96,6 +101,7 @@ impl Default for Report {
             balance: Vec::new(),
             operations: OperationReport::default(),
             latency: None,
+            lateness: None,
             usage: Vec::new(),
             resources: Vec::new(),
             problems: Vec::new(),
@@ -187,6 +193,9 @@ impl fmt::Display for Report {
         self.operations.fmt(formatter)?;
         if let Some(latency) = &self.latency {
             latency.fmt(formatter)?;
+        }
+        if let Some(lateness) = &self.lateness {
+            lateness.fmt(formatter)?;
         }
         if !self.usage.is_empty() {
             overhead::write_usage_table(formatter, &self.usage)?;

@@ -216,8 +216,8 @@ pub fn draw_sweep(sweep: &SweepReport, path: &Path) -> Result<()> {
     values.sort_by(f64::total_cmp);
     values.dedup();
     type Statistic = fn(&SweepPoint) -> Option<f64>;
-    let get_p99: Statistic = |point| Some(point.summary.as_ref()?.affected.p99_ms.0);
-    let get_p50: Statistic = |point| Some(point.summary.as_ref()?.affected.p50_ms.0);
+    let get_p99: Statistic = |point| Some(point.summary.as_ref()?.roles.lost_primary.p99_ms.0);
+    let get_p50: Statistic = |point| Some(point.summary.as_ref()?.roles.lost_primary.p50_ms.0);
     let get_control: Statistic =
         |point| (point.unprotected.count > 0).then_some(point.unprotected.p99_ms.0);
     let collect_series = |(label, build, get_statistic): (&str, &str, Statistic)| {
@@ -240,7 +240,7 @@ pub fn draw_sweep(sweep: &SweepReport, path: &Path) -> Result<()> {
         value.map(format_number).unwrap_or_default()
     };
     Plot {
-        title: "Freeze of the affected matches",
+        title: "Freeze of the matches that lost their primary",
         x_label: sweep.parameter,
         y_label: "longest gap (ms)",
         format_x: &format_x,

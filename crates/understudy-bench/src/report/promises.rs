@@ -21,12 +21,14 @@ const DELIVERY_MARGIN: Duration = Duration::from_secs(1);
 /// Whether the promises held.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Verdict {
-    /// The violations of P1 to P5.
+    /// The violations of P1 to P6.
     pub violations: ViolationLog,
     /// The number of times that replicas drifted without a fault as the cause.
     pub drift_count: u32,
     /// The number of backups that were replaced for drift after a fault had corrupted them.
     pub injected_drift_count: u32,
+    /// The number of times that a match with three or four members lost two. Without any, P6 is not checked.
+    pub double_failure_count: u64,
     /// The number of updates that were checked and timed.
     pub update_count: u64,
     /// The number of inputs that were checked and timed.
@@ -72,6 +74,17 @@ impl Verdict {
             for (fault, affected) in
                 faults_by_match.get(recorded.name.as_str()).into_iter().flatten()
             {
+                if let Some(loss) = affected.loss.filter(|it| it.is_covered_double_failure()) {
+                    self.double_failure_count += 1;
+                    let freeze = recorded.timeline.compute_freeze(fault.started_at, fault.ended_at);
+                    if freeze == Some(f64::INFINITY) {
+                        let detail = format!(
+                            "it lost 2 of {} members, and never resumed: {}",
+                            loss.member_count, fault.description
+                        );
+                        report_violation(ViolationKind::LostMatch, fault.started_at, detail);
+                    }
+                }
                 if has_unprotected_output(&recorded.timeline, fault, affected) {
                     let detail = format!(
                         "epoch {} released new ticks during: {}",
@@ -130,13 +143,15 @@ impl fmt::Display for Verdict {
         )?;
         for (promise, summary) in PROMISES {
             match self.violations.count_violations(promise) {
+                0 if promise == ViolationKind::LostMatch.get_promise()
+                    && self.double_failure_count == 0 => {}
                 0 => writeln!(formatter, "  {promise} {summary:<52}held")?,
                 count => writeln!(formatter, "  {promise} {summary:<52}VIOLATED {count} times")?,
             }
         }
         writeln!(formatter, "  {:<55}{}", "drift between replicas", self.drift_count)?;
         if self.injected_drift_count > 0 {
-            let label = "corrupted backups that were replaced";
+            let label = "drift that a fault has caused";
             writeln!(formatter, "  {label:<55}{}", self.injected_drift_count)?;
         }
         self.violations.examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))

@@ -39,7 +39,7 @@ impl fmt::Display for SweepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "\nFreeze in ms by {}\n{:>9}{:>10}{:>9}{:>9}{:>9}{:>9}{:>13}{:>21}{:>11}{:>11}",
+            "\nFreeze in ms of the matches that lost their primary, by {}\n{:>9}{:>10}{:>9}{:>9}{:>9}{:>9}{:>13}{:>21}{:>11}{:>11}",
             self.parameter,
             "value",
             "build",
@@ -58,7 +58,7 @@ impl fmt::Display for SweepReport {
                 writeln!(formatter, "  no result")?;
                 continue;
             };
-            let Distribution { count, p50_ms, p99_ms, max_ms, .. } = summary.affected;
+            let Distribution { count, p50_ms, p99_ms, max_ms, .. } = summary.roles.lost_primary;
             let control = (unprotected.count > 0).then(|| unprotected.p99_ms.to_string());
             let restaging = summary.restaging_seconds.map(|seconds| format!("{seconds:.1}"));
             let [control, restaging] = [control, restaging].map(|it| it.unwrap_or("-".into()));

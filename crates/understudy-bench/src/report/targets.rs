@@ -1,4 +1,4 @@
-//! The targets for the freeze and for the return of the spares, by kind of failure.
+//! The targets for the freeze, for lost matches and for the return of the spares, by kind of failure.
 
 use arena::profile::Profile;
 
@@ -10,46 +10,67 @@ use crate::recording::FailureKind;
 #[derive(Default)]
 struct Limits {
     target: &'static str,
+    /// The limits for the matches that lost their primary.
     p99: Option<f64>,
     max: Option<f64>,
+    /// The limit for the matches that lost only followers, with its target.
+    follower_p99: Option<(&'static str, f64)>,
+    unaffected_p99: Option<f64>,
     /// The limit for affected and unaffected matches, to which the control adds nothing.
     any_match_max: Option<f64>,
-    after_detection_p99: Option<f64>,
-    unaffected_p99: Option<f64>,
+    /// Whether every match with three or more members must resume.
+    forbids_losses: bool,
     restaging_seconds: Option<f64>,
 }
 
-/// T5, which also applies to every match during a drain.
-const UNAFFECTED_LIMIT: f64 = 70.0;
+/// T5, for a match that loses only a follower, or nothing.
+const FOLLOWER_LIMIT: f64 = 45.0;
+/// T5, for any match during a drain.
+const DRAIN_LIMIT: f64 = 50.0;
 
 impl Limits {
+    fn limit_other_matches(limit: f64) -> Self {
+        Self { follower_p99: Some(("T5", limit)), unaffected_p99: Some(limit), ..Self::default() }
+    }
+
     fn select_limits(kind: FailureKind, profile: Profile) -> Self {
-        let failure = Self { unaffected_p99: Some(UNAFFECTED_LIMIT), ..Self::default() };
+        let failure = Self::limit_other_matches(FOLLOWER_LIMIT);
         let host = match profile {
-            Profile::Full | Profile::Small => Self {
-                target: "T2",
-                p99: Some(100.0),
-                max: Some(200.0),
-                after_detection_p99: Some(15.0),
-                ..failure
-            },
+            Profile::Full | Profile::Small => {
+                Self { target: "T2", p99: Some(70.0), max: Some(100.0), ..failure }
+            }
             Profile::Large | Profile::Heavy | Profile::Skewed => {
-                Self { target: "T3", p99: Some(120.0), ..failure }
+                Self { target: "T3", p99: Some(100.0), ..failure }
             }
         };
         let rack =
             Self { target: "T4", max: Some(1000.0), restaging_seconds: Some(30.0), ..failure };
+        // The loss of two followers needs a claim too.
+        let double_failure = Self {
+            target: "T13",
+            p99: Some(500.0),
+            follower_p99: Some(("T13", 500.0)),
+            any_match_max: Some(3000.0),
+            forbids_losses: true,
+            ..Self::default()
+        };
         match kind {
             FailureKind::Host => Self { restaging_seconds: Some(15.0), ..host },
             FailureKind::Pause => Self { restaging_seconds: Some(2.0), ..host },
-            FailureKind::Rack => Self { p99: Some(200.0), ..rack },
-            FailureKind::EtcdLeader => Self { p99: Some(350.0), ..rack },
-            FailureKind::Drain => Self { target: "T5", p99: Some(UNAFFECTED_LIMIT), ..failure },
-            FailureKind::Hang => {
+            FailureKind::Rack => Self { p99: Some(150.0), ..rack },
+            FailureKind::EtcdLeader => Self { p99: Some(300.0), ..rack },
+            FailureKind::Follower => failure,
+            FailureKind::Drain => Self {
+                target: "T5",
+                p99: Some(DRAIN_LIMIT),
+                ..Self::limit_other_matches(DRAIN_LIMIT)
+            },
+            FailureKind::Hang | FailureKind::SlowHost => {
                 Self { target: "T12", any_match_max: Some(500.0), ..Self::default() }
             }
-            // The match may have no spare, so only P5 limits its freeze.
-            FailureKind::SecondDeath => Self::default(),
+            FailureKind::TwoHosts | FailureKind::TwoRacks | FailureKind::Zone => double_failure,
+            // Only P5 limits these freezes.
+            FailureKind::SecondDeath | FailureKind::Damage => Self::default(),
         }
     }
 }
@@ -76,29 +97,23 @@ impl Report {
         limits: &Limits,
         excess: f64,
     ) {
-        let KindSummary { affected, unaffected, after_detection, .. } = summary;
-        let add_excess = |limit: Option<f64>| limit.map(|limit| limit + excess);
-        let target = limits.target;
-        for (target, name, distribution, value, limit) in [
-            (target, "freeze p99", affected, affected.p99_ms, add_excess(limits.p99)),
-            (target, "freeze max", affected, affected.max_ms, add_excess(limits.max)),
+        let KindSummary { affected, unaffected, roles, .. } = summary;
+        let (primary, follower, target) =
+            (&roles.lost_primary, &roles.lost_follower, limits.target);
+        let name_limit = |target, limit: Option<f64>| limit.map(|limit| (target, limit));
+        for (name, distribution, value, limit) in [
+            ("lost primary p99", primary, primary.p99_ms, name_limit(target, limits.p99)),
+            ("lost primary max", primary, primary.max_ms, name_limit(target, limits.max)),
+            ("lost follower p99", follower, follower.p99_ms, limits.follower_p99),
             (
-                target,
-                "after detection p99",
-                after_detection,
-                after_detection.p99_ms,
-                limits.after_detection_p99,
-            ),
-            (
-                "T5",
                 "unaffected p99",
                 unaffected,
                 unaffected.p99_ms,
-                add_excess(limits.unaffected_p99),
+                name_limit("T5", limits.unaffected_p99),
             ),
         ] {
-            if let Some(limit) = limit.filter(|_| distribution.count > 0) {
-                self.add_target(&format!("{target} {label}: {name} (ms)"), value.0, limit);
+            if let Some((target, limit)) = limit.filter(|_| distribution.count > 0) {
+                self.add_target(&format!("{target} {label}: {name} (ms)"), value.0, limit + excess);
             }
         }
         if let Some(limit) = limits.any_match_max {
@@ -108,6 +123,11 @@ impl Report {
                 longest,
                 limit,
             );
+        }
+        if limits.forbids_losses {
+            let lost_count = roles.lost_match_count - roles.lost_pair_count;
+            let name = format!("{target} {label}: lost matches of 3 or 4 members");
+            self.add_target(&name, lost_count as f64, 0.0);
         }
         if let Some((seconds, limit)) = summary.restaging_seconds.zip(limits.restaging_seconds) {
             self.add_target(&format!("T6 {label}: time until staged again (s)"), seconds, limit);

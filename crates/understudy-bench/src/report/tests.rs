@@ -12,11 +12,13 @@ use super::balance::{BalanceSample, HostLoad};
 use super::declared::{DeclaredFault, attribute_losses};
 use super::distribution::Distribution;
 use super::inference::{attribute_second_deaths, infer_faults};
+use super::lateness::LatenessReport;
+use crate::history::latency::Measurements;
 use crate::history::timeline::Stall;
 use crate::history::violation::ViolationKind;
 use crate::recording::{
-    AffectedMatch, FailureKind, FaultRecord, HostRecording, MatchRecording, Members, Recording,
-    StagingSample,
+    AffectedMatch, FailureKind, FaultRecord, HostRecording, MatchRecording, MemberLoss, Members,
+    Recording, StagingSample,
 };
 
 fn get_time(milliseconds: u64) -> WallTime {
@@ -50,7 +52,7 @@ fn create_fault(start: u64, name: &str) -> FaultRecord {
     FaultRecord {
         started_at: get_time(start),
         ended_at: get_time(start + 10_000),
-        affected_matches: vec![AffectedMatch { name: name.into(), epoch: Epoch(1) }],
+        affected_matches: vec![AffectedMatch { name: name.into(), epoch: Epoch(1), loss: None }],
         ..FaultRecord::default()
     }
 }
@@ -279,16 +281,103 @@ fn each_kind_of_failure_has_its_targets_with_the_excess_of_the_control() {
     assert_eq!(
         list_targets(&evaluate_freeze(55)),
         [
-            ("T2 host: freeze p99 (ms)", 110.0, 115.0),
-            ("T2 host: freeze max (ms)", 110.0, 215.0),
-            ("T5 host: unaffected p99 (ms)", 36.0, 85.0),
-            ("T4 etcd leader: freeze p99 (ms)", 300.0, 365.0),
-            ("T4 etcd leader: freeze max (ms)", 300.0, 1015.0),
-            ("T5 etcd leader: unaffected p99 (ms)", 36.0, 85.0),
+            ("T2 host: lost primary p99 (ms)", 110.0, 85.0),
+            ("T2 host: lost primary max (ms)", 110.0, 115.0),
+            ("T5 host: unaffected p99 (ms)", 36.0, 60.0),
+            ("T4 etcd leader: lost primary p99 (ms)", 300.0, 315.0),
+            ("T4 etcd leader: lost primary max (ms)", 300.0, 1015.0),
+            ("T5 etcd leader: unaffected p99 (ms)", 36.0, 60.0),
         ]
     );
     let first_target = &evaluate_freeze(38).targets[0];
-    assert_eq!((first_target.limit, first_target.is_met), (100.0, false));
+    assert_eq!((first_target.limit, first_target.is_met), (70.0, false));
+}
+
+/// The end of the stall of a match, and the fields of its `MemberLoss`.
+type MatchLoss = (Option<u64>, (usize, usize, bool));
+
+/// Returns the report of one failure of `kind`.
+fn evaluate_losses(kind: FailureKind, matches: &[MatchLoss]) -> Report {
+    let (mut fault, mut recorded_matches) = (create_fault(10_010, ""), Vec::new());
+    (fault.kind, fault.affected_matches) = (Some(kind), Vec::new());
+    for (index, &(end, (member_count, lost_count, has_lost_primary))) in matches.iter().enumerate()
+    {
+        let (name, loss) =
+            (index.to_string(), MemberLoss { member_count, lost_count, has_lost_primary });
+        recorded_matches.push(create_match(&name, &[(10_000, end)]));
+        fault.affected_matches.push(AffectedMatch { name, epoch: Epoch(1), loss: Some(loss) });
+    }
+    let mut report = Report::default();
+    report.add_recording(create_recording(recorded_matches, vec![fault]));
+    report.add_freeze_targets(None, |_| true);
+    report
+}
+
+#[test]
+fn matches_that_lost_a_follower_do_not_dilute_those_that_lost_their_primary() {
+    let mut matches = vec![(Some(10_040), (4, 1, false)); 200];
+    matches.push((Some(10_090), (4, 1, true)));
+    let report = evaluate_losses(FailureKind::Host, &matches);
+    assert_eq!(
+        list_targets(&report),
+        [
+            ("T2 host: lost primary p99 (ms)", 90.0, 70.0),
+            ("T2 host: lost primary max (ms)", 90.0, 100.0),
+            ("T5 host: lost follower p99 (ms)", 40.0, 45.0),
+        ]
+    );
+    assert!(!report.to_string().contains("P6"), "{report}");
+}
+
+#[test]
+fn match_that_never_resumes_is_infinite_and_violates_p6_only_with_a_third_member() {
+    let report = evaluate_losses(
+        FailureKind::Zone,
+        &[
+            (None, (4, 2, true)),
+            (None, (4, 3, true)),
+            (None, (2, 2, true)),
+            (Some(10_200), (3, 2, false)),
+        ],
+    );
+    assert_eq!(
+        list_targets(&report),
+        [
+            ("T13 zone: lost primary p99 (ms)", f64::INFINITY, 500.0),
+            ("T13 zone: lost follower p99 (ms)", 200.0, 500.0),
+            ("T13 zone: freeze max of any match (ms)", f64::INFINITY, 3000.0),
+            ("T13 zone: lost matches of 3 or 4 members", 2.0, 0.0),
+        ]
+    );
+    let verdict = &report.verdict;
+    assert_eq!((verdict.violations.count_violations("P6"), verdict.double_failure_count), (1, 2));
+}
+
+#[test]
+fn lost_match_is_not_counted_in_the_failures_of_a_later_cluster() {
+    let mut lost = create_match("lost", &[(10_000, None)]);
+    lost.timeline.observed_until = Some(get_time(20_000));
+    let matches = vec![lost, create_match("later", &[(30_000, Some(30_100))])];
+    let faults = vec![create_fault(10_010, "lost"), create_fault(30_010, "later")];
+    let freeze = Report::default().add_recording(create_recording(matches, faults));
+    assert_eq!((freeze.roles.lost_match_count, freeze.failures[1].unaffected.count), (1, 0));
+}
+
+#[test]
+fn lateness_is_the_increase_of_the_p99_and_infinite_without_output() {
+    let create_measurements = |milliseconds| {
+        let mut measurements = Measurements::default();
+        measurements.update_latency.add_sample(Duration::from_millis(milliseconds));
+        measurements
+    };
+    for (during_fault, expected) in
+        [(create_measurements(22), 20.0), (Measurements::default(), f64::INFINITY)]
+    {
+        let mut report = Report::default();
+        report.add_lateness(LatenessReport::new(&create_measurements(2), &during_fault));
+        let name = "T8 further lateness of tick updates p99 (ms)";
+        assert_eq!(list_targets(&report), [(name, expected, 5.0)]);
+    }
 }
 
 #[test]
@@ -324,7 +413,11 @@ fn second_death_affects_the_matches_whose_loss_the_first_does_not_explain() {
         create_match("later", &[(40_000, Some(40_100))]),
     ];
     let mut first = create_fault(10_000, "both");
-    first.affected_matches.push(AffectedMatch { name: "first".into(), epoch: Epoch(1) });
+    first.affected_matches.push(AffectedMatch {
+        name: "first".into(),
+        epoch: Epoch(1),
+        loss: None,
+    });
     let second = FaultRecord {
         kind: Some(FailureKind::SecondDeath),
         affected_matches: Vec::new(),
@@ -332,7 +425,7 @@ fn second_death_affects_the_matches_whose_loss_the_first_does_not_explain() {
     };
     let mut recording = create_recording(matches, vec![first, second]);
     attribute_second_deaths(&mut recording);
-    let expected = AffectedMatch { name: "both".into(), epoch: Epoch(2) };
+    let expected = AffectedMatch { name: "both".into(), epoch: Epoch(2), loss: None };
     assert_eq!(recording.faults[1].affected_matches, [expected]);
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use futures_util::TryFutureExt;
-use rustix::process::{Signal, kill_process_group};
+use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::experiment::Experiment;
@@ -16,7 +16,7 @@ use crate::report::distribution::Distribution;
 use crate::report::overhead::LatencyRow;
 use crate::testbed::network::{DropRule, Endpoint};
 use crate::testbed::traffic::TrafficMeter;
-use crate::testbed::{DiskContent, SETTLE_TIMEOUT};
+use crate::testbed::{DiskContent, SETTLE_TIMEOUT, Testbed};
 
 /// The host of the primaries of all measured matches.
 pub(super) const PRIMARY_HOST_INDEX: usize = 0;
@@ -94,17 +94,9 @@ impl ConditionSamples {
         trial: &mut Trial<'_>,
         length: Duration,
     ) -> Result<Measurements> {
-        let agent_id = experiment.testbed.get_agent_id(BACKUP_HOST_INDEX)?;
-        let deadline = Instant::now() + trial.duration;
-        while Instant::now() < deadline {
-            let stopped_at = Instant::now();
-            kill_process_group(agent_id, Signal::STOP)?;
-            // The timer of the runtime would round up to a millisecond.
-            std::thread::sleep(length);
-            kill_process_group(agent_id, Signal::CONT)?;
-            self.injected_stalls.add_sample(stopped_at.elapsed());
-            sleep(Duration::from_millis(trial.random.u64(STALL_INTERVAL_MILLISECONDS))).await;
-        }
+        let (testbed, deadline) = (&*experiment.testbed, Instant::now() + trial.duration);
+        let stalls = stall_host(testbed, BACKUP_HOST_INDEX, length, deadline, &mut trial.random);
+        self.injected_stalls.merge_histogram(&stalls.await?);
         experiment.load.take_measurements().await
     }
 
@@ -125,6 +117,27 @@ impl ConditionSamples {
             Distribution::summarize_histogram(&self.injected_stalls),
         )
     }
+}
+
+/// Stops a host for `length`, about four times a second until `deadline`. Returns the actual lengths.
+pub(super) async fn stall_host(
+    testbed: &Testbed,
+    host_index: usize,
+    length: Duration,
+    deadline: Instant,
+    random: &mut Rng,
+) -> Result<LatencyHistogram> {
+    let mut lengths = LatencyHistogram::default();
+    while Instant::now() < deadline {
+        let stopped_at = Instant::now();
+        testbed.signal_host(host_index, Signal::STOP)?;
+        // The timer of the runtime would round up to a millisecond.
+        std::thread::sleep(length);
+        testbed.signal_host(host_index, Signal::CONT)?;
+        lengths.add_sample(stopped_at.elapsed());
+        sleep(Duration::from_millis(random.u64(STALL_INTERVAL_MILLISECONDS))).await;
+    }
+    Ok(lengths)
 }
 
 async fn measure_loss(

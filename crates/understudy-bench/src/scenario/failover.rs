@@ -142,7 +142,10 @@ async fn fail_two_hosts(
     let affected_matches = experiment.list_affected_matches(&[first_index]);
     let count_shared_matches = |&index: &usize| {
         let matches = experiment.list_affected_matches(&[index]);
-        matches.iter().filter(|affected| affected_matches.contains(affected)).count()
+        matches
+            .iter()
+            .filter(|it| affected_matches.iter().any(|other| other.name == it.name))
+            .count()
     };
     let other_indexes = (0..experiment.testbed.list_hosts().len()).filter(|&it| it != first_index);
     let second_index =

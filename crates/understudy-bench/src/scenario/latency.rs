@@ -17,6 +17,7 @@ use crate::load::plan::LoadOptions;
 use crate::load::unprotected::UnprotectedLoad;
 use crate::report::Report;
 use crate::report::distribution::Distribution;
+use crate::report::lateness::{MAX_OUTPUT_DELAY_MILLISECONDS, MAX_TICK_DELAY_MILLISECONDS};
 use crate::report::overhead::{LatencyReport, LatencyRow};
 use crate::testbed::usage::CpuMeter;
 use crate::testbed::{ArbiterKind, SETTLE_TIMEOUT};
@@ -88,6 +89,15 @@ impl LatencyArguments {
     }
 }
 
+/// Returns `load` with pings that the game answers at once, unless the options say otherwise.
+pub(super) fn add_reply_defaults(load: &LoadOptions) -> LoadOptions {
+    LoadOptions {
+        io_style: load.io_style.or(Some(IoStyle::Wake)),
+        ping_rate: load.ping_rate.or(Some(DEFAULT_PING_RATE)),
+        ..load.clone()
+    }
+}
+
 /// Measures the latency of tick updates and of replies against the unprotected binary.
 pub async fn run_latency(
     environment: &Environment,
@@ -101,11 +111,7 @@ pub async fn run_latency(
         "the disturbance staging needs at least 4 racks, but the cluster has {rack_count}; set --disturbances"
     );
     let mut testbed = environment.start_testbed(options).await?;
-    let load = LoadOptions {
-        io_style: arguments.load.io_style.or(Some(IoStyle::Wake)),
-        ping_rate: arguments.load.ping_rate.or(Some(DEFAULT_PING_RATE)),
-        ..arguments.load.clone()
-    };
+    let load = add_reply_defaults(&arguments.load);
     let mut samples: Vec<_> =
         arguments.list_conditions().into_iter().map(ConditionSamples::new).collect();
 
@@ -193,7 +199,7 @@ pub async fn run_latency(
 
 /// Waits until the wall clock of each match runs with that of the machine. It stands still while a
 /// match starts or is frozen and then catches up slowly, and updates would seem late by the rest.
-async fn wait_for_match_clocks(experiment: &mut Experiment<'_>) -> Result<()> {
+pub(super) async fn wait_for_match_clocks(experiment: &mut Experiment<'_>) -> Result<()> {
     let mut previous_origins: Vec<WallTime> = Vec::new();
     let check_clocks = async || {
         let recordings = experiment.load.bots.list_recordings().await?;
@@ -222,14 +228,17 @@ fn add_latency_targets(report: &mut Report, latency: &LatencyReport) {
     }
     for row in latency.protected.iter().filter(|row| row.injected_stall.count > 0) {
         let label = row.condition.trim_start_matches("protected, ");
-        let output_delay = row.update.p999_ms.0 - normal.update.p999_ms.0;
+        let output_delay = row.update.p99_ms.0 - normal.update.p99_ms.0;
         report.add_target(
-            &format!("T8 {label}: further output delay p99.9 (ms)"),
+            &format!("T8 {label}: further output delay p99 (ms)"),
             output_delay,
-            row.injected_stall.max_ms.0,
+            MAX_OUTPUT_DELAY_MILLISECONDS,
         );
-        // The lateness is known to within the time between two inputs, about a millisecond.
         let start_delay = row.tick_lateness.p99_ms.0 - normal.tick_lateness.p99_ms.0;
-        report.add_target(&format!("T8 {label}: further tick lateness p99 (ms)"), start_delay, 1.0);
+        report.add_target(
+            &format!("T8 {label}: further tick lateness p99 (ms)"),
+            start_delay,
+            MAX_TICK_DELAY_MILLISECONDS,
+        );
     }
 }

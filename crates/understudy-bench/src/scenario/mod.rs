@@ -7,6 +7,7 @@ pub mod failover;
 pub mod fleet;
 pub mod latency;
 pub mod merge;
+pub mod quorum;
 mod resource_meter;
 mod share;
 pub mod soak;
@@ -50,13 +51,16 @@ impl Environment {
 /// The shape of the cluster.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct ClusterArguments {
-    /// The number of hosts [default: 4; 6 for faults and a second death; 8 for storm; 25 with --concentrate]
+    /// The number of hosts [default: 4; 6 for faults, quorum and a second death; 8 for storm; 9 for two racks or a zone; 25 with --concentrate]
     #[arg(long = "hosts", value_name = "N")]
     pub host_count: Option<usize>,
     /// The number of racks [default: one for each host]
     #[arg(long = "racks", value_name = "N")]
     pub rack_count: Option<usize>,
-    /// The arbiter [default: builtin; etcd for faults]
+    /// The number of zones that the hosts declare [default: 0; 3 for the fault zone]
+    #[arg(long = "zones", value_name = "N")]
+    pub zone_count: Option<usize>,
+    /// The arbiter [default: builtin; etcd for faults and quorum]
     #[arg(long, value_enum)]
     pub arbiter: Option<ArbiterKind>,
     /// The event loop threads of each agent [default: cores divided by hosts, from 1 to 4]
@@ -91,6 +95,7 @@ impl ClusterArguments {
             "a benchmark needs at least 3 racks, but the cluster has {rack_count}"
         );
         cluster.rack_count = self.rack_count;
+        cluster.zone_count = self.zone_count.filter(|count| *count > 0);
         cluster.limits.shard_count = self.shard_count;
         cluster.limits.failure_timeout = self.failure_timeout;
         cluster.limits.second_spares = self.second_spares;

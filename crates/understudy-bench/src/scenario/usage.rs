@@ -59,7 +59,14 @@ pub async fn run_usage(
             rows.push(measure_pair(environment, arguments, io_style, report).await?);
         }
         let worst_ratio = rows.iter().map(|row| row.cpu_ratio).fold(0.0, f64::max);
-        let limit = if io_style == IoStyle::Wake { 1.5 } else { 2.0 };
+        let [four_copy_limit, three_copy_limit] = match (arguments.load.profile, io_style) {
+            (Some(Profile::Small), _) => [3.5, 3.2],
+            (_, IoStyle::Wake) => [2.0, 1.8],
+            _ => [2.8, 2.3],
+        };
+        let has_three_copies = arguments.cluster.second_spares == Some(false)
+            || arguments.cluster.host_count == Some(3);
+        let limit = if has_three_copies { three_copy_limit } else { four_copy_limit };
         report.add_target(
             &format!("T9 CPU ratio, --io {style_name}, worst run"),
             worst_ratio,

@@ -5,6 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
+use rustix::io::Errno;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::process::Command;
+
+use super::child::ChildProcess;
+
 /// The mean length of one cycle of spinning and sleeping.
 const MEAN_PERIOD: Duration = Duration::from_millis(10);
 
@@ -42,6 +50,35 @@ impl CpuLoad {
         let duty = (duty + (target_percent - measured_percent) / 2.0).clamp(0.0, 100.0);
         self.duty_percent.store(duty.round() as u32, Ordering::Relaxed);
     }
+}
+
+/// Moves all threads of `process_ids` to the last core of this process, and returns that core.
+pub(super) fn confine_processes(process_ids: impl Iterator<Item = i32>) -> Result<CpuSet> {
+    let (own_cores, mut core) = (sched_getaffinity(None)?, CpuSet::new());
+    core.set((0..CpuSet::MAX_CPU).rfind(|it| own_cores.is_set(*it)).context("no core is usable")?);
+    // A process or a thread may have exited since it was listed.
+    let processes = process_ids.filter_map(|id| procfs::process::Process::new(id).ok());
+    let tasks = processes.filter_map(|process| process.tasks().ok()).flatten().flatten();
+    for thread_id in tasks.filter_map(|task| Pid::from_raw(task.tid)) {
+        match sched_setaffinity(Some(thread_id), &core) {
+            Ok(()) | Err(Errno::SRCH) => {}
+            Err(error) => return Err(error).context("set the affinity of a host"),
+        }
+    }
+    Ok(core)
+}
+
+/// Starts a process that spins on `core`. It gets its own session, since a kernel with autogroups
+/// divides a core among sessions first, and any number of threads would take only half from an agent.
+pub fn start_busy_loop(core: CpuSet) -> Result<ChildProcess> {
+    let mut command = Command::new("sh");
+    let prepare_process = move || {
+        rustix::process::setsid()?;
+        Ok(sched_setaffinity(None, &core)?)
+    };
+    // SAFETY: the closure makes two syscalls and allocates nothing.
+    unsafe { command.pre_exec(prepare_process) };
+    ChildProcess::spawn_child(command.args(["-c", "while :; do :; done"]))
 }
 
 impl Drop for CpuLoad {

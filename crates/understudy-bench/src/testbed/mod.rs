@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal};
+use rustix::thread::CpuSet;
 use tempfile::TempDir;
 use understudy_launcher::{LocalCluster, LocalClusterOptions, LocalHost};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
@@ -208,6 +209,26 @@ impl Testbed {
     /// Returns the etcd cluster.
     pub fn get_etcd(&mut self) -> Result<&mut LocalEtcd> {
         self.etcd.as_mut().context("this fault needs --arbiter etcd")
+    }
+
+    /// Stops all members of etcd.
+    pub fn stop_etcd(&mut self) -> Result<()> {
+        let etcd = self.get_etcd()?;
+        Ok((0..etcd.get_endpoints().len()).try_for_each(|index| etcd.stop_member(index))?)
+    }
+
+    /// Continues them, and waits until they have a leader.
+    pub async fn continue_etcd(&mut self) -> Result<()> {
+        let etcd = self.get_etcd()?;
+        (0..etcd.get_endpoints().len()).try_for_each(|index| etcd.continue_member(index))?;
+        etcd.find_leader().await?;
+        Ok(())
+    }
+
+    /// Moves all threads of a host that is up to one core for good, and returns that core.
+    pub fn confine_host(&self, host_index: usize) -> Result<CpuSet> {
+        let agent_id = self.get_agent_id(host_index)?.as_raw_pid();
+        cpu_load::confine_processes(list_group_members(&[agent_id])?.into_iter().chain([agent_id]))
     }
 
     /// Returns the private network.

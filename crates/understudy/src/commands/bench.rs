@@ -16,6 +16,7 @@ use understudy_bench::scenario::failover::{
 use understudy_bench::scenario::fleet::{LoadArguments, run_load};
 use understudy_bench::scenario::latency::{Disturbance, LatencyArguments, run_latency};
 use understudy_bench::scenario::merge::{MergeArguments, run_merge};
+use understudy_bench::scenario::quorum::{QuorumArguments, run_quorum};
 use understudy_bench::scenario::soak::{SoakArguments, SteadyArguments, run_soak, run_steady};
 use understudy_bench::scenario::storm::{StormArguments, run_storm};
 use understudy_bench::scenario::sweep::{SweepArguments, run_sweep};
@@ -57,7 +58,9 @@ enum Scenario {
     All(UsageArguments),
     /// The freeze when hosts or racks die silently
     Failover(FailoverArguments),
-    /// The same freeze by match memory, link rate, failure timeout or the time to a second death
+    /// The freeze and the lost matches when two hosts, two racks or a zone die, or one member is slow or damaged
+    Quorum(QuorumArguments),
+    /// The freeze of `failover` by match memory, link rate, failure timeout or the time to a second death
     Sweep(SweepArguments),
     /// The freeze and the balance of the hosts under constant pauses
     Storm(StormArguments),
@@ -134,6 +137,10 @@ fn run_scenario(
         }
         Scenario::Failover(arguments) => {
             run_until_signal(run_failover(&prepare_cluster(&arguments.cluster)?, arguments, report))
+        }
+        Scenario::Quorum(arguments) => {
+            let environment = create_environment(&arguments.cluster, arguments.needs_isolation())?;
+            run_until_signal(run_quorum(&environment, arguments, report))
         }
         Scenario::Sweep(arguments) => {
             let environment =

@@ -138,3 +138,16 @@ fn fail_host_during_hang(kind: &str) {
     // The hang and the death each count.
     assert_eq!(report["freeze"]["by_kind"]["hang"]["failure_count"], 2);
 }
+
+#[test]
+fn no_match_is_lost_with_a_zone() {
+    let report = TestContext::acquire_context("quorum-zone").run_benchmark(
+        "quorum zone --hosts 6 --profile small --matches 12 --failures 1 --duration 0.5 \
+         --second-spares false --arbiter builtin --control-duration 0",
+    );
+    let zone = &report["freeze"]["by_kind"]["zone"];
+    let [primary_count, follower_count] =
+        ["lost_primary", "lost_follower"].map(|group| zone[group]["count"].as_u64().unwrap());
+    assert!(primary_count > 0 && zone["affected"]["count"] == primary_count + follower_count);
+    assert_eq!(zone["lost_match_count"], 0, "{zone:#}");
+}
