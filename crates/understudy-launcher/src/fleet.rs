@@ -337,6 +337,7 @@ fn create_agent_configs(
             state_directory: settings.state_directory,
             credentials_directory: "credentials".into(),
             hidden_paths: settings.hidden_paths,
+            system_paths: settings.system_paths,
             arbiter: arbiter.clone(),
             limits: settings.limits,
         };

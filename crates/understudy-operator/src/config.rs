@@ -228,6 +228,9 @@ pub struct AgentConfig {
     /// Paths that no match can read, besides the state and the credentials of the agent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hidden_paths: Vec<PathBuf>,
+    /// The files and directories that every match may read, instead of the usual libraries and runtimes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub system_paths: Option<Vec<PathBuf>>,
     /// The arbiter of the cluster.
     pub arbiter: ArbiterConfig,
     /// The limits and timeouts of the host.
@@ -270,6 +273,7 @@ impl AgentConfig {
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = vec![&mut self.state_directory, &mut self.credentials_directory];
         paths.extend(&mut self.hidden_paths);
+        paths.extend(self.system_paths.iter_mut().flatten());
         paths.extend(list_arbiter_paths(&mut self.arbiter));
         paths
     }

@@ -84,7 +84,8 @@ impl HostFiles {
     /// Hashes the declared paths in place, and returns them over the system tree. A run without other
     /// hosts thus sees the files of a match in a cluster, and copies only those that it opens.
     pub fn hash_declared_paths(&self) -> io::Result<LazyFiles> {
-        let store = self.system.store.create_sibling(&self.plan);
+        let trees = self.plan.iter().filter(|it| *it.1 == CaptureScope::Whole && it.0.is_dir());
+        let store = self.system.store.create_sibling("declared", trees.map(|(path, _)| path));
         let scanner = TreeScanner {
             visibility: &self.visibility,
             plan: &self.plan,

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
-use crate::lazy_tree::{CheckDepth, ScanStore, TreeScan, TreeScanner, prepare_directory};
+use crate::lazy_tree::{
+    CheckDepth, MAX_STATUS_THREAD_COUNT, ScanStore, TreeScan, TreeScanner, prepare_directory,
+};
 use crate::visibility::Visibility;
 use crate::{ContentCache, HashProgress, LazyTree, Progress};
 
@@ -76,7 +78,8 @@ impl SystemFiles {
 
     /// Makes `system_paths` the only system directories.
     pub fn with_system_paths(self, system_paths: Vec<PathBuf>) -> Self {
-        Self { system_paths: Some(system_paths), ..self }
+        let store = self.store.create_sibling("system", system_paths.iter());
+        Self { system_paths: Some(system_paths), store, ..self }
     }
 
     /// Returns the latest known version. It does no I/O.
@@ -117,6 +120,12 @@ impl SystemFiles {
         self.update_tree(CheckDepth::Directories, report_progress)
     }
 
+    /// Returns whether [`Self::refresh_tree`] has work. It uses one thread, and delays no other caller.
+    pub fn has_changed_directory(&self, progress: &Progress) -> bool {
+        let latest = self.find_latest_tree();
+        !latest.is_some_and(|tree| tree.scan.is_current(CheckDepth::Directories, 1, progress))
+    }
+
     /// The caller holds `scan_lock`.
     fn update_tree(
         &self,
@@ -133,7 +142,7 @@ impl SystemFiles {
         };
         let current = previous.clone().filter(|scan| {
             scan.details.scope == visibility.hash_scope(&plan)
-                && scan.is_current(depth, &self.progress)
+                && scan.is_current(depth, MAX_STATUS_THREAD_COUNT, &self.progress)
         });
         let (scan, checked_at) = match current {
             Some(scan) if depth == CheckDepth::Directories => (scan, checked_at),

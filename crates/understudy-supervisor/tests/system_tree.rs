@@ -146,6 +146,7 @@ fn an_upgrade_changes_the_tree_of_the_next_match_only() {
         machine.write_file("usr/unrelated", "");
         assert!(Arc::ptr_eq(old_tree.get_tree(), capture_tree(&agent).get_tree()));
         apply_upgrade(machine);
+        assert!(!changes_directory || agent.has_changed_directory(&Progress::default()));
         let new_tree = match changes_directory {
             true => agent.refresh_tree(&Progress::default(), &mut |_| {}).unwrap(),
             false => capture_tree(&agent),
@@ -184,7 +185,11 @@ fn a_stored_hash_saves_the_read_and_is_replaced_if_it_is_wrong() {
     }
 
     // A damaged store counts as empty.
-    let store_path = machine.directory.path().join("hashes/system.scan-1");
+    let store_path = fs::read_dir(machine.directory.path().join("hashes"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .find(|path| path.extension() != Some("lock".as_ref()))
+        .unwrap();
     let mut bytes = fs::read(&store_path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(store_path, bytes).unwrap();

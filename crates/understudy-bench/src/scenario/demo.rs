@@ -1,7 +1,8 @@
 //! One host failure, shown as the players see it.
 
 use std::fmt::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -28,6 +29,14 @@ const CONTEXT_ROW_COUNT: usize = 4;
 /// A match that has been silent for this long is shown as frozen.
 const FROZEN_AFTER: Duration = TICK_INTERVAL.saturating_mul(2);
 
+/// Returns the files that the dynamic loader reads for `executable`.
+fn list_libraries(executable: &Path) -> Result<Vec<PathBuf>> {
+    let output = Command::new(executable).env("LD_TRACE_LOADED_OBJECTS", "1").output()?;
+    let text = String::from_utf8_lossy(&output.stdout);
+    let libraries = text.split_whitespace().filter(|word| word.starts_with('/'));
+    Ok(libraries.chain(["/etc/ld.so.cache"]).map(PathBuf::from).collect())
+}
+
 /// Runs the demonstration, passing its text to `print_line`, and draws the gaps to `plot_path`.
 /// Returns whether the promises held.
 pub async fn run_demo(
@@ -39,7 +48,11 @@ pub async fn run_demo(
         "Starting {HOST_COUNT} hosts on this machine, and {MATCH_COUNT} matches with 64 bots each."
     ))?;
     let options = TestbedOptions {
-        cluster: LocalClusterOptions::new(HOST_COUNT),
+        cluster: LocalClusterOptions {
+            // The hosts run only this game, so they need not hash the other system files.
+            system_paths: Some(list_libraries(&executables.arena)?),
+            ..LocalClusterOptions::new(HOST_COUNT)
+        },
         ..TestbedOptions::default()
     };
     let mut testbed = Testbed::start_cluster(executables, options).await?;

@@ -20,6 +20,7 @@ const DEFAULT_STATE_DIRECTORY: &str = "/var/lib/understudy";
 pub(super) struct HostSettings {
     pub state_directory: PathBuf,
     pub hidden_paths: Vec<PathBuf>,
+    pub system_paths: Option<Vec<PathBuf>>,
     pub limits: HostLimits,
 }
 
@@ -28,6 +29,7 @@ impl From<&AgentConfig> for HostSettings {
         Self {
             state_directory: config.state_directory.clone(),
             hidden_paths: config.hidden_paths.clone(),
+            system_paths: config.system_paths.clone(),
             limits: config.limits.clone(),
         }
     }
@@ -120,11 +122,13 @@ impl ExistingFleet {
         let inherited = inherited.unwrap_or_else(|| HostSettings {
             state_directory: DEFAULT_STATE_DIRECTORY.into(),
             hidden_paths: Vec::new(),
+            system_paths: None,
             limits: HostLimits::default(),
         });
         HostSettings {
             state_directory: options.state_directory.clone().unwrap_or(inherited.state_directory),
             hidden_paths: inherited.hidden_paths,
+            system_paths: inherited.system_paths,
             limits: options.limits.merge_defaults(&inherited.limits),
         }
     }

@@ -53,6 +53,8 @@ pub struct LocalClusterOptions {
     pub etcd_endpoints: Vec<String>,
     /// The limits of each host. They apply to agents that start from now on.
     pub limits: HostLimits,
+    /// The `system_paths` of agents that start from now on.
+    pub system_paths: Option<Vec<PathBuf>>,
     /// Whether the processes that start from now on are killed when the calling process exits.
     pub is_attached: bool,
     /// The network namespace of each host, or empty for that of the caller. Every start of a

@@ -255,6 +255,7 @@ impl<'a> Startup<'a> {
             state_directory: "state".into(),
             credentials_directory: "credentials".into(),
             hidden_paths: OWNED_ENTRIES.iter().map(|name| self.get_path(name)).collect(),
+            system_paths: self.options.system_paths.clone(),
             arbiter: self.create_arbiter_config(),
             limits: self.manifest.get_host_limits(),
         };

@@ -232,6 +232,13 @@ impl ContentCache {
         Ok(self.contains_hash(hash))
     }
 
+    /// Leaves the entry with `hash` only on the disk, unless a process has it.
+    pub fn release_memory(&self, hash: &ContentHash) {
+        let sealed =
+            self.lock_entries().by_hash.get_mut(hash).and_then(Entry::take_unshared_memory);
+        drop(sealed);
+    }
+
     /// Returns the entry with `hash` if it is in memory. It does no I/O.
     pub(crate) fn find_sealed_content(&self, hash: &ContentHash) -> Option<Arc<SealedContent>> {
         let mut entries = self.lock_entries();

@@ -13,7 +13,7 @@ use understudy_protocol::ids::ContentHash;
 
 pub use self::scan::HashProgress;
 pub(crate) use self::scan::TreeScanner;
-pub(crate) use self::status::{CheckDepth, TreeScan};
+pub(crate) use self::status::{CheckDepth, MAX_STATUS_THREAD_COUNT, TreeScan};
 pub(crate) use self::store::{ScanStore, prepare_directory};
 use crate::{ContentCache, Progress};
 

@@ -18,7 +18,7 @@ use crate::Progress;
 use crate::host_files::{compute_change_delay, convert_path, open_handle};
 
 /// More threads would only contend in the kernel, and take cores from matches.
-pub(super) const MAX_STATUS_THREAD_COUNT: usize = 8;
+pub(crate) const MAX_STATUS_THREAD_COUNT: usize = 8;
 
 /// The inode number of an entry whose status proves nothing: it had just changed, or could not be read.
 pub(super) const UNTRUSTED_INODE: u64 = 0;
@@ -54,13 +54,13 @@ pub(crate) struct TreeScan {
 
 impl TreeScan {
     /// Returns whether a new scan of the same paths would give the same tree, as far as `depth` shows that.
-    pub fn is_current(&self, depth: CheckDepth, progress: &Progress) -> bool {
+    pub fn is_current(&self, depth: CheckDepth, thread_count: usize, progress: &Progress) -> bool {
         let is_private = |path: &Vec<u8>| {
             convert_path(path).symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IROTH == 0)
         };
         let is_root_current = || self.is_directory_current(0, "/".as_ref(), depth, progress);
         self.details.private_paths.iter().all(is_private)
-            && run_in_pool(MAX_STATUS_THREAD_COUNT, is_root_current).unwrap_or(false)
+            && run_in_pool(thread_count, is_root_current).unwrap_or(false)
     }
 
     /// Returns this scan without the trust in the hash of `content`, or `None` if it does not list that.

@@ -18,7 +18,6 @@ use understudy_protocol::ids::ContentHash;
 
 use super::status::ScanDetails;
 use super::{LazyTree, TreeScan};
-use crate::visibility::{CapturePlan, CaptureScope};
 
 /// Builds with another layout of the file, or other visibility rules, use another name.
 const FILE_EXTENSION: &str = "scan-1";
@@ -64,13 +63,17 @@ impl ScanStore {
         Self { path: directory.map(|it| it.join("system").with_extension(FILE_EXTENSION)) }
     }
 
-    /// Returns the store for the directories of `plan`.
-    pub fn create_sibling(&self, plan: &CapturePlan) -> Self {
+    /// Returns the store for other `directories`. Its name starts with `prefix`.
+    pub fn create_sibling<'a>(
+        &self,
+        prefix: &str,
+        directories: impl Iterator<Item = &'a PathBuf>,
+    ) -> Self {
         let mut hasher = blake3::Hasher::new();
-        for (path, _) in plan.iter().filter(|it| *it.1 == CaptureScope::Whole && it.0.is_dir()) {
+        for path in directories {
             hasher.update(path.as_os_str().as_bytes()).update(&[0]);
         }
-        let name = format!("declared-{:.16}.{FILE_EXTENSION}", hasher.finalize().to_hex());
+        let name = format!("{prefix}-{:.16}.{FILE_EXTENSION}", hasher.finalize().to_hex());
         Self { path: self.path.as_ref().map(|path| path.with_file_name(name)) }
     }
 

@@ -30,7 +30,6 @@ pub fn run_command(arguments: DemoArguments) -> Result<ExitCode> {
             temporary_file.insert(file.context("create the file for the plot")?).path().to_owned()
         }
     };
-    crate::system_hashes::prepare_system_hashes()?;
     let has_passed = run_until_signal(run_demo(&executables, &plot_path, |line| print_line(line)))?;
     temporary_file.map(tempfile::NamedTempFile::keep).transpose()?;
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

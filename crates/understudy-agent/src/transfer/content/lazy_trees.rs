@@ -94,14 +94,17 @@ pub(super) async fn complete_tree(
     if let Some(leader) = leader {
         download_files(host, &leader, &missing).await?;
     }
+    let mut has_all_answers = true;
     for peer in list_peers(host).iter().filter(|peer| peer.is_monitored) {
         missing.retain(is_missing);
         if let Err(error) = download_files(host, peer, &missing).await {
             tracing::warn!(source = peer.identity.name, "cannot copy system files: {error:#}");
+            has_all_answers = false;
         }
     }
     missing.retain(is_missing);
     if let Some(content) = missing.first()
+        && has_all_answers
         && copy.failed_at.replace(Instant::now()).is_none()
     {
         let (file_count, example) = (missing.len(), content.path.escape_ascii());
@@ -120,10 +123,18 @@ async fn download_files(
     for contents in contents.chunks(MAX_QUERY_FILE_COUNT) {
         let flags = peer.query_contents(host, contents, Priority::Staging).await?;
         let held_contents = contents.iter().zip(flags).filter(|(_, is_held)| *is_held);
-        let downloads: Vec<_> = held_contents.map(|(it, _)| source.acquire_content(it)).collect();
+        let downloads: Vec<_> =
+            held_contents.map(|(content, _)| download_file(source, content)).collect();
         stream::iter(downloads).buffer_unordered(DOWNLOAD_CONCURRENCY).try_collect::<()>().await?;
     }
     Ok(())
+}
+
+/// Few of these files are ever opened, so they leave the memory to declared ones.
+async fn download_file(source: &ContentSource, content: &ContentReference) -> anyhow::Result<()> {
+    source.acquire_content(content).await?;
+    let (cache, hash) = (source.host.content_cache.clone(), content.hash);
+    Ok(tokio::task::spawn_blocking(move || cache.release_memory(&hash)).await?)
 }
 
 /// Completes the trees that a repair has left incomplete, or whose files this host has upgraded since.
@@ -145,7 +156,9 @@ pub(crate) async fn run_tree_completion(host: Arc<Host>) {
         }
         let system_files = host.system_files.clone();
         let refresh = run_file_operation(FILE_TIMEOUT, move |progress| {
-            system_files.refresh_tree(progress, &mut |_| {})?;
+            if system_files.has_changed_directory(progress) {
+                system_files.refresh_tree(progress, &mut |_| {})?;
+            }
             system_files.capture_tree(FILE_CHECK_INTERVAL, progress, &mut |_| {})
         });
         if let Err(error) = refresh.await {
