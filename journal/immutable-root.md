@@ -46,8 +46,27 @@ Even a correct refusal was a poor result: a failover to a host with other packag
 
 The figures are from a shared 32-core VM at a load average of 30 to 45. [Performance](../docs/performance.md#host-files) has the final ones.
 
+## Against the previous release
+
+Alternating runs, three each, of a development build against a release build, on the loaded machine.
+
+| | Before | After |
+|---|---|---|
+| `cluster up`, warm | 87 to 97 ms | 151 to 183 ms |
+| First `match start` on a cluster | 1,006 to 1,072 ms | 249 to 301 ms |
+| Later starts | 171 to 222 ms | 213 to 293 ms |
+| `check` | 138 to 158 ms | 250 to 296 ms |
+| First start with 512 MiB of declared files | 1.7 to 2.0 s | 2.7 to 3.4 s, and once 4.4 s |
+| `demo` with no stored hashes | 8.5 to 9.0 s | 7.4 to 7.5 s |
+| Freeze p99 of `bench failover --matches 4 --profile small` | 79, 83, 79 ms | 72, 91, 78 ms |
+| Resident memory of an agent, without content | 28 to 39 MiB | 47 to 48 MiB |
+
+A later start is slower because the backup compares its files after the primary has compared its own. Declared files now fill fresh memory as well as the page cache.
+
 ## Wrong guesses
 
+- A check of the directories every 5 s seemed free, and took 2% of a core on each agent. It now runs every 15 s.
+- With memory files the probe of a host passed on a `noexec` state directory, where content beyond the budget cannot run. The probe now has no budget.
 - The first scan recorded the times of `/`, `/etc` and `/usr`. Any new file in `/etc` would then have created another index of 10 MB on every host. Those directories now have no times in the tree.
 - Size and both times seemed enough to recognise a file. Two hosts that share a store can have different files that were written within one clock tick, so the inode number is compared too.
 

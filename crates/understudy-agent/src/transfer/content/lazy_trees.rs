@@ -18,8 +18,11 @@ use crate::disk::{FILE_TIMEOUT, run_file_operation};
 use crate::host::Host;
 use crate::shard::{SlotView, collect_from_replicas};
 
+const COMPLETION_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The interval at which a host looks for a package upgrade, while other hosts may still have the old files.
-const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// With 15,000 system directories that takes 0.1 s of CPU time.
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The interval at which it also looks for writes to existing files.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
@@ -139,8 +142,9 @@ async fn download_file(source: &ContentSource, content: &ContentReference) -> an
 
 /// Completes the trees that a repair has left incomplete, or whose files this host has upgraded since.
 pub(crate) async fn run_tree_completion(host: Arc<Host>) {
+    let mut checked_at = Instant::now();
     loop {
-        tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
+        tokio::time::sleep(COMPLETION_INTERVAL).await;
         let get_contents = |slot: &SlotView<'_>| slot.replica.get_prerequisites().contents;
         let mut hosted = collect_from_replicas(&host.mailboxes, get_contents).await;
         hosted.extend(host.spares.list_contents().into_iter().map(|(_, contents)| contents));
@@ -154,9 +158,13 @@ pub(crate) async fn run_tree_completion(host: Arc<Host>) {
         if trees.is_empty() {
             continue;
         }
+        let is_check_due = checked_at.elapsed() >= DIRECTORY_CHECK_INTERVAL;
+        if is_check_due {
+            checked_at = Instant::now();
+        }
         let system_files = host.system_files.clone();
         let refresh = run_file_operation(FILE_TIMEOUT, move |progress| {
-            if system_files.has_changed_directory(progress) {
+            if is_check_due && system_files.has_changed_directory(progress) {
                 system_files.refresh_tree(progress, &mut |_| {})?;
             }
             system_files.capture_tree(FILE_CHECK_INTERVAL, progress, &mut |_| {})
