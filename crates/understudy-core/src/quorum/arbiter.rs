@@ -14,7 +14,7 @@ pub(super) struct ArbiterClient {
     pub is_read_requested: bool,
     /// The first revision of the latest content of the arbiter that is known to lack the record.
     pub lost_in_content: Revision,
-    /// When the arbiter last returned the record.
+    /// When the arbiter last returned the record, or showed that a new match has none.
     pub confirmed_at: Option<HostTime>,
     /// The `revision` of the latest request.
     pub requested_revision: Revision,

@@ -7,7 +7,7 @@ use understudy_protocol::replication::{
 };
 use understudy_protocol::time::HostTime;
 
-use super::environment::Environment;
+use super::environment::{End, Environment};
 use super::lease::find_lease_end;
 use super::log::MalformedEntry;
 use super::receiver::LogReceiver;
@@ -126,7 +126,10 @@ impl Claimant {
         state: &mut ReplicaState,
         environment: &mut impl Environment,
     ) -> bool {
-        if let Some(end) = state.find_unsealed_end(now) {
+        let has_quorum = self.sealed_members.len() + 1 >= state.get_members().get_seal_size();
+        if let Some(end) =
+            state.find_unsealed_end(now).filter(|end| !has_quorum || *end != End::Loss)
+        {
             state.try_send_claim(now, environment, |state| state.create_end_claim(end));
         } else if now - self.started_at > 3 * SILENCE_TIMEOUT {
             state.arbiter.is_read_requested = true;
@@ -147,7 +150,7 @@ impl Claimant {
             }
         };
         if let Some(source) = failed_source {
-            // The local log still has every committed entry that it had, so any seal quorum will do.
+            // The rank of the local log has not decreased, so any other seal quorum will do.
             self.sealed_members.retain(|member| member.replica != source);
             self.enter_stage(now, state, Stage::Sealing);
         }
@@ -206,14 +209,11 @@ impl Claimant {
         for member in &state.configuration.members[1..] {
             let body = match &self.stage {
                 Stage::Fetching { source, receiver, .. } if *source == member.replica => {
-                    match receiver.get_progress(state) {
-                        LogProgress::Unmatched(position) => {
-                            Body::Fetch { position, received_offset: 0 }
-                        }
-                        LogProgress::Matched { received_offset, .. } => {
-                            Body::Fetch { position: state.log.get_end().position, received_offset }
-                        }
-                    }
+                    let received_offset = match receiver.get_progress(state) {
+                        LogProgress::Unmatched(_) => 0,
+                        LogProgress::Matched { received_offset, .. } => received_offset,
+                    };
+                    Body::Fetch { position: receiver.get_position(state), received_offset }
                 }
                 Stage::Resigning { source, .. } if *source == member.replica => {
                     Body::HandOver(TakeoverCause::ProcessUnusable)

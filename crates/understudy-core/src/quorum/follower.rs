@@ -87,7 +87,7 @@ impl Follower {
     }
 
     pub fn record_snapshot(&mut self, state: &ReplicaState) {
-        self.receiver = LogReceiver::create_matched();
+        self.receiver = LogReceiver::create_matched(None);
         self.snapshot_end_offset = state.log.get_received_offset();
         (self.priority, self.batch.target, self.is_answer_due) =
             (ClaimPriority::Unverified, None, true);
@@ -231,8 +231,7 @@ impl Follower {
         }
         // A claim of the primary may have made this learner a member.
         let is_omitted = state.arbiter.confirmed_at > Some(self.heard_at + LEARNER_TIMEOUT);
-        let is_expired =
-            now - self.heard_at > LEARNER_TIMEOUT && (is_omitted || !state.is_stored());
+        let is_expired = now - self.heard_at > LEARNER_TIMEOUT && is_omitted;
         (is_expired || state.departure.is_some()).then_some(Completion::Retired)
     }
 

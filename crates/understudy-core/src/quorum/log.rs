@@ -184,9 +184,11 @@ impl Log {
         while count > 1 {
             count -= 1;
             match self.get_entry(count) {
-                (_, Entry::Retraction { offset }) => {
-                    count = count.min(self.count_boundaries(offset))
-                }
+                (
+                    _,
+                    Entry::Retraction { offset }
+                    | Entry::Start { retraction_offset: Some(offset), .. },
+                ) => count = count.min(self.count_boundaries(offset)),
                 (Boundary { position, .. }, Entry::Digest(entry)) => {
                     let digest = LoggedDigest { position, entry };
                     if predicate(&digest) {
@@ -226,8 +228,8 @@ fn compute_boundary(previous: Boundary, entry: &Entry<'_>, offset: u64) -> Optio
     let Boundary { position: EntryPosition { epoch, .. }, step } = previous;
     let (epoch, step) = match *entry {
         Entry::Record(_) => (epoch, step.get_next()),
-        Entry::Start(next_epoch) if next_epoch <= epoch => return None,
-        Entry::Start(next_epoch) => (next_epoch, step),
+        Entry::Start { epoch: next_epoch, .. } if next_epoch <= epoch => return None,
+        Entry::Start { epoch: next_epoch, .. } => (next_epoch, step),
         Entry::Digest(digest) if digest.step > step => return None,
         Entry::Digest(_) | Entry::Retraction { .. } => (epoch, step),
     };
@@ -252,7 +254,7 @@ mod tests {
                 (&logs[random.usize(..logs.len())], Log::new(Boundary::default()));
             log.receive_fragment(Fragment { offset: 0, bytes: get_all_bytes(source) }).unwrap();
             log.truncate_after(random.u64(..=log.get_received_offset()));
-            log.append_entry(&Entry::Start(Epoch(epoch)));
+            log.append_entry(&Entry::Start { epoch: Epoch(epoch), retraction_offset: None });
             for _ in 0..random.usize(..6) {
                 log.append_entry(&Entry::Record(&[epoch as u8; 3][..random.usize(..3)]));
             }
@@ -287,9 +289,9 @@ mod tests {
     fn finds_records_by_step_after_a_discard() {
         let mut log = Log::new(Boundary::default());
         let ends = [
-            Entry::Start(Epoch(1)),
+            Entry::Start { epoch: Epoch(1), retraction_offset: None },
             Entry::Record(b"a"),
-            Entry::Start(Epoch(2)),
+            Entry::Start { epoch: Epoch(2), retraction_offset: None },
             Entry::Record(b"b"),
         ]
         .map(|entry| log.append_entry(&entry));
@@ -302,7 +304,7 @@ mod tests {
     #[test]
     fn rejects_malformed_entries_and_keeps_the_earlier_ones() {
         let mut source = Log::new(Boundary::default());
-        let end = source.append_entry(&Entry::Start(Epoch(1)));
+        let end = source.append_entry(&Entry::Start { epoch: Epoch(1), retraction_offset: None });
         for suffix in [&[1, 0, 0, 0, 9][..], get_all_bytes(&source)] {
             let (mut log, bytes) =
                 (Log::new(Boundary::default()), [get_all_bytes(&source), suffix].concat());

@@ -142,9 +142,12 @@ impl Node {
                 self.state.arbiter.confirmed_at = Some(now);
             }
             // The request may predate the first record of the match.
-            ArbiterReply::Removed if self.state.arbiter.requested_revision == Revision(0) => {}
+            ArbiterReply::Removed | ArbiterReply::RecordLost(_)
+                if self.state.arbiter.requested_revision == Revision(0) =>
+            {
+                self.state.arbiter.confirmed_at = Some(now)
+            }
             ArbiterReply::Removed => self.role = Role::Completed(Completion::MatchOver),
-            ArbiterReply::RecordLost(_) if self.state.configuration.revision == Revision(0) => {}
             ArbiterReply::RecordLost(content) => {
                 self.state.arbiter.lost_in_content =
                     self.state.arbiter.lost_in_content.max(content);

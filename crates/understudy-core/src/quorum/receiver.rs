@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use understudy_protocol::replication::{EntryPosition, Fragment, LogProgress};
 
-use super::log::MalformedEntry;
+use super::log::{Log, MalformedEntry};
 use super::state::ReplicaState;
 
 /// The bound on unacknowledged bytes in flight, well below the receive buffer of a socket.
@@ -18,8 +18,11 @@ const MAX_EARLY_FRAGMENT_COUNT: usize = 256;
 pub(super) enum LogReceiver {
     /// The common prefix ends at this local entry or earlier.
     Unmatched(EntryPosition),
-    /// The local log is a prefix of that of the sender.
+    /// The common prefix is known.
     Matched {
+        /// The entries after that prefix, until they outrank a conflicting local suffix. The rank of the local
+        /// log so never decreases, or a successor could drop records that processes have run.
+        staged_log: Option<Box<Log>>,
         /// The largest offset that the sender is known to have sent.
         announced_offset: u64,
         early_fragments: BTreeMap<u64, Vec<u8>>,
@@ -27,35 +30,52 @@ pub(super) enum LogReceiver {
 }
 
 impl LogReceiver {
-    pub fn create_matched() -> Self {
-        Self::Matched { announced_offset: 0, early_fragments: BTreeMap::new() }
+    pub fn create_matched(staged_log: Option<Box<Log>>) -> Self {
+        Self::Matched { staged_log, announced_offset: 0, early_fragments: BTreeMap::new() }
     }
 
+    /// Returns whether the local log is a prefix of that of the sender.
     pub fn is_matched(&self) -> bool {
-        matches!(self, Self::Matched { .. })
+        matches!(self, Self::Matched { staged_log: None, .. })
     }
 
-    /// Handles the `base` of the sender. If the local log contains it, drops what follows.
+    /// Returns the last entry that is known or presumed to be in the log of the sender.
+    pub fn get_position(&self, state: &ReplicaState) -> EntryPosition {
+        match self {
+            Self::Unmatched(position) => *position,
+            Self::Matched { staged_log, .. } => {
+                staged_log.as_deref().unwrap_or(&state.log).get_end().position
+            }
+        }
+    }
+
+    /// Handles the `base` of the sender. If the local log contains it, that is the common prefix.
     pub fn match_base(&mut self, state: &mut ReplicaState, base: EntryPosition) {
         let Self::Unmatched(position) = self else { return };
         match state.log.find_floor(base) {
             // Every later log contains a released entry, so an earlier `base` is malformed.
             Some(floor) if floor == base && base.offset >= state.get_released_offset() => {
-                state.truncate_log(base.offset);
-                *self = Self::create_matched();
+                state.log.truncate_after(u64::MAX);
+                let has_conflict = base != state.log.get_end().position;
+                *self = Self::create_matched(
+                    has_conflict.then(|| Box::new(Log::new(state.log.find_boundary(base.offset)))),
+                );
             }
             floor => *position = floor.unwrap_or(*position).min(*position),
         }
     }
 
-    /// Appends `fragment` if the logs match, or keeps it until the gap before it is filled.
+    /// Appends `fragment` once the common prefix is known, or keeps it until the gap before it is filled.
     pub fn receive_fragment(
         &mut self,
         state: &mut ReplicaState,
         fragment: Fragment<'_>,
     ) -> Result<(), MalformedEntry> {
-        let Self::Matched { announced_offset, early_fragments } = self else { return Ok(()) };
-        let (Fragment { offset, bytes }, log) = (fragment, &mut state.log);
+        let Self::Matched { staged_log, announced_offset, early_fragments } = self else {
+            return Ok(());
+        };
+        let (Fragment { offset, bytes }, log) =
+            (fragment, staged_log.as_deref_mut().unwrap_or(&mut state.log));
         *announced_offset = offset.saturating_add(bytes.len() as u64).max(*announced_offset);
         if offset > log.get_received_offset() {
             if !bytes.is_empty() && early_fragments.len() < MAX_EARLY_FRAGMENT_COUNT {
@@ -70,17 +90,31 @@ impl LogReceiver {
             let (offset, bytes) = entry.remove_entry();
             log.receive_fragment(Fragment { offset, bytes: &bytes })?;
         }
-        Ok(())
+        let Some(staged) =
+            staged_log.take_if(|it| it.get_end().position > state.log.get_end().position)
+        else {
+            return Ok(());
+        };
+        let offset = staged.get_start().position.offset;
+        state.truncate_log(offset);
+        state.log.receive_fragment(Fragment {
+            offset,
+            bytes: staged.get_bytes(offset, staged.get_received_offset()),
+        })
     }
 
     pub fn get_progress(&self, state: &ReplicaState) -> LogProgress {
-        let received_offset = state.log.get_received_offset();
-        match *self {
-            Self::Unmatched(position) => LogProgress::Unmatched(position),
-            Self::Matched { announced_offset, .. } => LogProgress::Matched {
-                received_offset,
-                has_gap: announced_offset > received_offset,
-            },
+        match self {
+            Self::Unmatched(position) => LogProgress::Unmatched(*position),
+            Self::Matched { staged_log, announced_offset, .. } => {
+                let received_offset =
+                    staged_log.as_deref().unwrap_or(&state.log).get_received_offset();
+                LogProgress::Matched {
+                    received_offset,
+                    has_gap: *announced_offset > received_offset,
+                    is_staged: staged_log.is_some(),
+                }
+            }
         }
     }
 }

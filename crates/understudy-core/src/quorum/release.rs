@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use understudy_protocol::ids::{ReplicaId, Step};
-use understudy_protocol::replication::EntryPosition;
+use understudy_protocol::ids::{Epoch, ReplicaId, Step};
+use understudy_protocol::replication::Attestations;
 use understudy_protocol::time::HostTime;
 
 use super::log::{Log, LoggedDigest};
@@ -59,23 +59,24 @@ impl PendingDigests {
     }
 }
 
-/// Returns the last digest entry that may have been released. `find_attested_position` gives the last
-/// entry that a replica has attested, if that replica can attest no further one of these entries.
+/// Returns the last digest entry that may have been released. `find_attestations` gives those of a
+/// replica, if it can attest no further entry of the given epoch.
 pub(super) fn find_binding_digest(
     log: &Log,
-    find_attested_position: impl Fn(ReplicaId) -> Option<EntryPosition>,
+    find_attestations: impl Fn(ReplicaId, Epoch) -> Option<Attestations>,
 ) -> Option<LoggedDigest> {
-    log.find_last_digest(|LoggedDigest { position, entry }| {
-        [entry.author, entry.verifier]
-            .into_iter()
-            .all(|replica| find_attested_position(replica).is_none_or(|it| it >= *position))
+    log.find_last_digest(|&LoggedDigest { position, entry }| {
+        let is_denied_by = |replica| {
+            find_attestations(replica, position.epoch).is_some_and(|it| it.is_denied(position))
+        };
+        !is_denied_by(entry.author) && !is_denied_by(entry.verifier)
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use understudy_protocol::ids::{Epoch, OutputDigest};
-    use understudy_protocol::replication::{DigestEntry, Entry};
+    use understudy_protocol::ids::OutputDigest;
+    use understudy_protocol::replication::{DigestEntry, Entry, EntryPosition};
 
     use super::*;
 
@@ -84,7 +85,7 @@ mod tests {
     /// Returns a log with one step and one digest entry for each of `verifiers`.
     fn create_log<const N: usize>(verifiers: [u64; N]) -> (Log, [LoggedDigest; N]) {
         let mut log = Log::new(Default::default());
-        log.append_entry(&Entry::Start(Epoch(1)));
+        log.append_entry(&Entry::Start { epoch: Epoch(1), retraction_offset: None });
         let digests = verifiers.map(|verifier| {
             let step = log.append_entry(&Entry::Record(b"")).step;
             let (digest, verifier) = (OutputDigest::default(), ReplicaId(verifier));
@@ -110,21 +111,36 @@ mod tests {
     #[test]
     fn only_its_author_or_its_verifier_voids_an_entry() {
         let (log, digests) = create_log([1, 2, 1]);
+        let mut attestations = Attestations::default();
+        attestations.record_position(digests[0].position);
+        attestations.record_position(EntryPosition { epoch: Epoch(2), offset: 1_000 });
         for (witness, expected_index) in
             [(ReplicaId(3), 2), (ReplicaId(2), 2), (ReplicaId(1), 1), (AUTHOR, 0)]
         {
             let binding =
-                find_binding_digest(&log, |it| (it == witness).then_some(digests[0].position));
+                find_binding_digest(&log, |it, _| (it == witness).then_some(attestations));
             assert_eq!(binding, Some(digests[expected_index]), "witness {witness}");
         }
+    }
+
+    #[test]
+    fn a_replica_denies_nothing_in_an_epoch_that_it_has_forgotten() {
+        let mut attestations = Attestations::default();
+        let create_position = |epoch, offset| EntryPosition { epoch: Epoch(epoch), offset };
+        [1, 3, 5, 7]
+            .into_iter()
+            .for_each(|epoch| attestations.record_position(create_position(epoch, 10)));
+        let denied_epochs =
+            (1..9).filter(|epoch| attestations.is_denied(create_position(*epoch, 10)));
+        assert_eq!(Vec::from_iter(denied_epochs), [4, 6, 8]);
     }
 
     #[test]
     fn a_retraction_outlives_its_witness() {
         let (mut log, digests) = create_log([1, 2, 1]);
         log.append_entry(&Entry::Retraction { offset: digests[0].position.offset });
-        assert_eq!(find_binding_digest(&log, |_| None), Some(digests[0]));
+        assert_eq!(find_binding_digest(&log, |_, _| None), Some(digests[0]));
         log.append_entry(&Entry::Retraction { offset: 0 });
-        assert_eq!(find_binding_digest(&log, |_| None), None);
+        assert_eq!(find_binding_digest(&log, |_, _| None), None);
     }
 }

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
 use understudy_protocol::records::Member;
 use understudy_protocol::replication::{
-    Body, Configuration, Departure, EntryPosition, ExecutionReport, Message, ProgramState,
+    Attestations, Body, Configuration, Departure, ExecutionReport, Message, ProgramState,
     RecordState, SealReply, TakeoverCause,
 };
 use understudy_protocol::time::HostTime;
@@ -31,8 +31,8 @@ pub(super) struct ReplicaState {
     pub released: Option<LoggedDigest>,
     /// The latest released step that the local process has reproduced.
     pub released_step: Step,
-    /// The last digest entry that this replica has confirmed or released. It never decreases.
-    pub attested_position: EntryPosition,
+    /// The digest entries that this replica has confirmed or released. A snapshot does not reset them.
+    pub attestations: Attestations,
 
     pub grants: Grants,
     /// No primary of this epoch or an earlier one sends to players again.
@@ -62,7 +62,7 @@ impl ReplicaState {
             snapshot_count: 0,
             released: None,
             released_step: Step(0),
-            attested_position: EntryPosition::default(),
+            attestations: Attestations::default(),
 
             grants: Grants::default(),
             returned_epoch: Epoch(0),
@@ -136,7 +136,7 @@ impl ReplicaState {
 
     pub fn attest_digest(&mut self, digest: &LoggedDigest) {
         debug_assert_eq!(digest.position.epoch, self.get_epoch());
-        self.attested_position = self.attested_position.max(digest.position);
+        self.attestations.record_position(digest.position);
     }
 
     /// Drops the entries after `offset`, and a process that has been given one of them.
@@ -174,7 +174,7 @@ impl ReplicaState {
     pub fn create_execution_report(&self) -> ExecutionReport {
         ExecutionReport {
             snapshot_count: self.snapshot_count,
-            attested_position: self.attested_position,
+            attestations: self.attestations,
             process: self.process.as_ref().map(Process::create_report),
         }
     }

@@ -455,7 +455,8 @@ fn describe_message(message: &Message<'_>) -> String {
                 .map(|it| (it.step.0, it.digest.0[0], it.preempted_step, it.reproduced_offset));
             format!(
                 "Ack {:?} {process:?} attested {}",
-                it.log, it.execution.attested_position.offset
+                it.log,
+                it.execution.attestations.get_latest().offset
             )
         }
         Body::Preview(it) | Body::Suffix { fragment: it, .. } => {

@@ -65,11 +65,14 @@ impl Defect {
             }
             (Self::SealIsDropped, Body::Seal) => return false,
             (Self::VerifierConfirmsAll, Body::Acknowledgement(report)) => {
-                report.execution.attested_position =
-                    EntryPosition { epoch: message.epoch, offset: u64::MAX };
+                report
+                    .execution
+                    .attestations
+                    .record_position(EntryPosition { epoch: message.epoch, offset: u64::MAX });
             }
             (Self::FollowerAcknowledgesAll, Body::Acknowledgement(report)) => {
-                if let LogProgress::Matched { received_offset, has_gap: true } = &mut report.log {
+                if let LogProgress::Matched { received_offset, has_gap: true, .. } = &mut report.log
+                {
                     *received_offset = u64::MAX;
                 }
             }

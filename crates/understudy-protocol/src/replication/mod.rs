@@ -34,7 +34,12 @@ pub enum Entry<'a> {
     /// The result of the steps up to one.
     Digest(DigestEntry),
     /// The first entry of an epoch.
-    Start(Epoch),
+    Start {
+        /// The epoch.
+        epoch: Epoch,
+        /// If present, the entry is also a retraction with this offset.
+        retraction_offset: Option<u64>,
+    },
     /// No digest entry between `offset` and this entry was released, or ever will be.
     Retraction {
         /// The end of the last digest entry that remains binding, or 0.
@@ -265,6 +270,8 @@ pub enum LogProgress {
         received_offset: u64,
         /// Whether later bytes are known to have been sent.
         has_gap: bool,
+        /// Whether the bytes are only staged. They replace a conflicting suffix once they outrank it.
+        is_staged: bool,
     },
 }
 
@@ -273,10 +280,39 @@ pub enum LogProgress {
 pub struct ExecutionReport {
     /// The number of snapshots that the replica has loaded.
     pub snapshot_count: u32,
-    /// The last digest entry that it has confirmed as the verifier, or released as the author.
-    pub attested_position: EntryPosition,
+    /// The digest entries that it has confirmed as the verifier, or released as the author.
+    pub attestations: Attestations,
     /// Its process, unless that has failed or was discarded.
     pub process: Option<ProcessReport>,
+}
+
+/// The last digest entry that a replica has attested in each of the latest epochs in which it has
+/// attested any, the latest first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestations([EntryPosition; 3]);
+
+impl Attestations {
+    /// Returns the last entry, or the default if there is none.
+    pub fn get_latest(&self) -> EntryPosition {
+        self.0[0]
+    }
+
+    /// Adds `position`, unless a later one is present.
+    pub fn record_position(&mut self, position: EntryPosition) {
+        if position.epoch > self.0[0].epoch {
+            self.0.rotate_right(1);
+            self.0[0] = position;
+        }
+        self.0[0] = self.0[0].max(position);
+    }
+
+    /// Returns whether the replica has attested neither the entry at `position` nor a later one of its epoch.
+    pub fn is_denied(&self, position: EntryPosition) -> bool {
+        self.0
+            .iter()
+            .find(|attested| attested.epoch <= position.epoch)
+            .is_some_and(|attested| *attested < position)
+    }
 }
 
 /// The state of a match process.

@@ -47,6 +47,13 @@ impl Primary {
         }
     }
 
+    /// Gives up the change in progress, unless its claim may have been sent.
+    pub(super) fn cancel_preparation(&mut self) {
+        if matches!(self.change, Some(Change::Preparing { .. })) {
+            (self.change, self.quorum.proposed) = (None, None);
+        }
+    }
+
     /// Ends the change in progress, since a later configuration of this epoch is stored.
     pub fn record_configuration(&mut self, now: HostTime, state: &ReplicaState) {
         for member in &state.configuration.members[1..] {
@@ -158,6 +165,7 @@ impl Primary {
         if state.is_record_lost() {
             // A primary of a later generation may restore the record.
             state.arbiter.is_read_requested = true;
+            self.cancel_preparation();
             if self.has_waited_for_leases(now) && !state.is_closed() {
                 state.close_epoch();
                 self.required_time = now;
@@ -220,7 +228,7 @@ impl Primary {
                     self.start_claim(state, members);
                 } else if is_protected && now - *started_at > MAX_RETRY_DELAY + 4 * round_trip {
                     // The proposed members delay every commit meanwhile.
-                    (self.change, self.quorum.proposed) = (None, None);
+                    self.cancel_preparation();
                     self.next_change_at = now + SILENCE_TIMEOUT;
                 }
             }

@@ -15,16 +15,23 @@ use crate::quorum::release::find_binding_digest;
 use crate::quorum::state::ReplicaState;
 use crate::quorum::timers::{MAX_DIGEST_DELAY, Timer, VERIFICATION_TIMEOUT};
 
+/// Returns the last digest entry that may have been released, by the reports of `followers`.
+pub(super) fn find_binding_digest_with(
+    state: &ReplicaState,
+    followers: &[Progress],
+) -> Option<LoggedDigest> {
+    find_binding_digest(&state.log, |replica, epoch| match replica == state.get_id() {
+        true => Some(state.attestations),
+        // A follower can still confirm an entry of this epoch.
+        false if epoch == state.get_epoch() => None,
+        false => Some(followers.iter().find(|it| it.get_id() == replica)?.execution?.attestations),
+    })
+}
+
 impl Primary {
     /// Returns the last digest entry that may have been released, by all that this primary knows.
     pub(super) fn find_binding_digest(&self, state: &ReplicaState) -> Option<LoggedDigest> {
-        // A follower can still confirm an entry of this epoch, but this primary knows what it has released.
-        let is_own_epoch = state.attested_position.epoch == state.get_epoch();
-        find_binding_digest(&state.log, |replica| match replica == state.get_id() {
-            true => Some(state.attested_position),
-            false if is_own_epoch => None,
-            false => Some(self.find_follower(replica)?.execution?.attested_position),
-        })
+        find_binding_digest_with(state, &self.followers)
     }
 
     /// Compares the local process with the adopted digest entries, and retracts those that are void.
@@ -75,6 +82,7 @@ impl Primary {
             self.start_offset =
                 state.log.append_entry(&Entry::Retraction { offset }).position.offset;
             self.flushed_offset = self.start_offset;
+            self.cancel_preparation();
             (self.last_digest, self.pending_digests) = (binding, Default::default());
         }
         binding
@@ -148,7 +156,9 @@ impl Primary {
         followers.iter().any(|follower| {
             follower.get_id() == digest.entry.verifier
                 && follower.named_digest.is_some()
-                && follower.execution.is_some_and(|it| it.attested_position >= digest.position)
+                && follower
+                    .execution
+                    .is_some_and(|it| it.attestations.get_latest() >= digest.position)
         })
     }
 

@@ -363,7 +363,19 @@ impl Primary {
         let backoff =
             if is_urgent { &self.copies.urgent_backoff } else { &self.copies.background_backoff };
         let is_repair_due = now >= backoff.ends_at;
+        // Until the start entry is committed, a later primary can adopt an entry that only the process of its
+        // verifier has reproduced.
+        let is_start_committed =
+            self.find_quorum_value(u64::MAX, Progress::get_matched_offset) >= self.start_offset;
+        let may_overwrite = |follower: &Progress| {
+            is_start_committed
+                || follower.execution.is_some_and(|it| {
+                    it.attestations == Default::default()
+                        || it.attestations.get_latest().epoch == state.get_epoch()
+                })
+        };
         let repairable = (self.followers.iter())
+            .filter(|it| may_overwrite(it) || it.is_process_missing())
             .filter(|it| it.needs_snapshot() && (is_urgent || it.departure.is_none()))
             .filter(|it| is_repair_due || !it.comparison.is_outvoted())
             .min_by_key(|it| (it.has_failed_copy, self.is_learner(it), it.departure.is_some()));

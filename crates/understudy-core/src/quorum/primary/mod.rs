@@ -103,7 +103,7 @@ impl Primary {
         state.timers = Default::default();
         state.timers.set_timer(Timer::LeaseWait, lease_wait_end);
         state.log.truncate_after(u64::MAX);
-        let start = state.log.append_entry(&Entry::Start(state.get_epoch()));
+
         let mut followers: Vec<_> = state.configuration.members[1..]
             .iter()
             .map(|it| Progress::new(now, it.clone()))
@@ -117,6 +117,12 @@ impl Primary {
                 follower.condition = Condition::Gone;
             }
         }
+        // A log that has the rank of this epoch must also have the retraction.
+        let binding = commit::find_binding_digest_with(state, &followers);
+        let retraction_offset = (binding != state.log.find_last_digest(|_| true))
+            .then(|| binding.map_or(0, |digest| digest.position.offset));
+        let start =
+            state.log.append_entry(&Entry::Start { epoch: state.get_epoch(), retraction_offset });
         Self {
             started_at: now,
             start_offset: start.position.offset,
@@ -128,7 +134,7 @@ impl Primary {
             quorum: JointQuorum { current: state.get_members(), proposed: None },
             followers,
             backup: None,
-            last_digest: state.log.find_last_digest(|_| true),
+            last_digest: binding,
             pending_digests: PendingDigests::default(),
             has_output: true,
             flushed_offset: start.position.offset,

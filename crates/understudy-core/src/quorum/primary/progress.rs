@@ -84,6 +84,8 @@ pub(super) struct Progress {
     pub stream: Stream,
     pub acknowledged_offset: u64,
     pub sent_offset: u64,
+    /// Whether it still has a conflicting suffix. It then holds no entry of this epoch.
+    is_staged: bool,
     /// The latest values of [`Demand`] that an append has asked an answer for.
     required_offset: u64,
     required_step: Step,
@@ -133,6 +135,7 @@ impl Progress {
             stream: Stream::Probing(None),
             acknowledged_offset: 0,
             sent_offset: 0,
+            is_staged: false,
             required_offset: 0,
             required_step: Step(0),
             created_at: now,
@@ -173,7 +176,7 @@ impl Progress {
 
     /// Returns its process, if all records that it has run are in the local log.
     pub fn get_matched_process(&self) -> Option<&ProcessReport> {
-        self.get_process().filter(|_| self.stream == Stream::Replicating)
+        self.get_process().filter(|_| self.stream == Stream::Replicating && !self.is_staged)
     }
 
     /// Returns the length of the prefix of the local log that it is known to hold.
@@ -257,7 +260,8 @@ impl Progress {
         let previous_offset = self.acknowledged_offset;
         match report.log {
             LogProgress::Unmatched(position) => self.probe_position(log, position),
-            LogProgress::Matched { received_offset, has_gap } => {
+            LogProgress::Matched { received_offset, has_gap, is_staged } => {
+                self.is_staged = is_staged;
                 self.acknowledged_offset = received_offset.min(log.get_received_offset());
                 self.sent_offset = self.sent_offset.max(self.acknowledged_offset);
                 self.stream = Stream::Replicating;
