@@ -153,9 +153,9 @@ fn stored_enums_have_only_the_released_variants() {
 
 const QUORUM_RECORD: &str = r#"{"version":3,"value":[
     [1,"duel",[["udp",7000]],{"mode":"ctf"},"ab",2,true,false,3],4,
-    [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","[::1]:1","[::1]:2"]],
-    "drift",9,10,null,
-    [[11,[12,"c","r3","10.0.0.3:1","10.0.0.3:2"]],[13,[14,"d","r4","10.0.0.4:1","10.0.0.4:2"]]],1]}"#;
+    [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2",null]],[7,[8,"b","r2","[::1]:1","[::1]:2",null]],
+    "drift",9,10,null,[[11,[12,"c","r3","10.0.0.3:1","10.0.0.3:2","z"]],
+    [13,[14,"d","r4","10.0.0.4:1","10.0.0.4:2",null]]],1]}"#;
 
 fn get_written_version(record: &MatchRecord) -> Value {
     let encoded = record.encode_record();

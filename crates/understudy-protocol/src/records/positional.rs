@@ -51,6 +51,12 @@ macro_rules! define_field_order {
     };
 }
 
+/// Returns `member` as nested arrays that include the added fields.
+fn list_member_fields(member: &Member) -> impl Serialize {
+    let HostIdentity { agent, name, rack, peer_address, player_address, zone } = &member.host;
+    (member.replica, (agent, name, rack, peer_address, player_address, zone))
+}
+
 /// Version 1 ends after `end`. The later version has no earlier readers, so it is a longer array.
 impl Serialize for Positional<'_, MatchRecord> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -71,14 +77,20 @@ impl Serialize for Positional<'_, MatchRecord> {
         let mut array = serializer.serialize_seq(None)?;
         array.serialize_element(&Positional(descriptor))?;
         array.serialize_element(epoch)?;
-        array.serialize_element(&Positional(primary))?;
-        array.serialize_element(&Positional(backup))?;
+        for member in [primary, backup] {
+            match is_extended {
+                true => array.serialize_element(&list_member_fields(member))?,
+                false => array.serialize_element(&Positional(member))?,
+            }
+        }
         array.serialize_element(cause)?;
         array.serialize_element(drift_count)?;
         array.serialize_element(preemption_count)?;
         array.serialize_element(end)?;
         if is_extended {
-            array.serialize_element(&Positional(further_followers))?;
+            array.serialize_element(&Vec::from_iter(
+                further_followers.iter().map(list_member_fields),
+            ))?;
             array.serialize_element(undecided_count)?;
         }
         if *is_unverified {
