@@ -1,6 +1,6 @@
 //! The winner of a claim, until it has sealed the earlier epochs and adopted the highest log.
 
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::records::Member;
 use understudy_protocol::replication::{
     Body, EntryPosition, LogProgress, SealReply, TakeoverCause,
@@ -109,7 +109,7 @@ impl Claimant {
                 *heard_at = now;
                 let previous_progress = receiver.get_progress(state);
                 receiver.match_base(state, base);
-                receiver.receive_fragment(state, fragment)?;
+                receiver.receive_fragment(state, fragment, Epoch(state.get_epoch().0 - 1))?;
                 if is_last && receiver.get_progress(state) != previous_progress {
                     state.timers.set_timer(Timer::Transmission, now);
                 }

@@ -153,7 +153,7 @@ impl Follower {
         match *body {
             Body::Append(append) => self.handle_append(now, state, &append)?,
             Body::Preview(fragment) if self.receiver.is_matched() => {
-                state.log.receive_fragment(fragment)?
+                state.log.receive_fragment(fragment, state.configuration.epoch)?
             }
             Body::Seal => {
                 return Ok(Some(Body::Sealed(Box::new(state.create_seal_reply(now)))));
@@ -191,7 +191,7 @@ impl Follower {
         }
         let was_matched = self.receiver.is_matched();
         append.base.into_iter().for_each(|base| self.receiver.match_base(state, base));
-        self.receiver.receive_fragment(state, append.fragment)?;
+        self.receiver.receive_fragment(state, append.fragment, state.get_epoch())?;
         let is_contiguous = matches!(
             self.receiver.get_progress(state),
             LogProgress::Matched { has_gap: false, .. }

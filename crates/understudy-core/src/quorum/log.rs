@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::codec::decode_value;
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{Epoch, Step};
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::replication::{
@@ -17,7 +17,7 @@ use crate::byte_queue::{ByteQueue, LENGTH_BYTES};
 /// primary retains for followers, holds unreleased, and appends in one record.
 const MAX_LOG_BYTES: usize = 8 * MAX_RECORD_BYTES;
 
-/// The stream holds bytes that are not an entry, or an epoch that does not increase.
+/// The stream holds bytes that are not an entry, or an epoch that is out of order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the log has a malformed entry at offset {0}")]
 pub struct MalformedEntry(pub u64);
@@ -87,8 +87,12 @@ impl Log {
     }
 
     /// Appends the part of `fragment` that continues the stream. The caller has established that this
-    /// log is a prefix of that of the sender.
-    pub fn receive_fragment(&mut self, fragment: Fragment<'_>) -> Result<(), MalformedEntry> {
+    /// log is a prefix of that of the sender, which has no entry after `max_epoch`.
+    pub fn receive_fragment(
+        &mut self,
+        fragment: Fragment<'_>,
+        max_epoch: Epoch,
+    ) -> Result<(), MalformedEntry> {
         let known_count = self.get_received_offset().checked_sub(fragment.offset);
         match known_count.and_then(|count| fragment.bytes.get(count as usize..)) {
             Some(bytes) if self.bytes.get_bytes().len() < MAX_LOG_BYTES => {
@@ -104,8 +108,10 @@ impl Log {
             let Some(encoded) = remainder.get(..length) else { return Ok(()) };
             let offset = end.position.offset + (LENGTH_BYTES + length) as u64;
             match decode_value(encoded).ok().and_then(|it| compute_boundary(end, &it, offset)) {
-                Some(boundary) => self.boundaries.push_back(boundary),
-                None => {
+                Some(boundary) if boundary.position.epoch <= max_epoch => {
+                    self.boundaries.push_back(boundary)
+                }
+                _ => {
                     self.truncate_after(end.position.offset);
                     return Err(MalformedEntry(end.position.offset));
                 }
@@ -238,7 +244,6 @@ fn compute_boundary(previous: Boundary, entry: &Entry<'_>, offset: u64) -> Optio
 
 #[cfg(test)]
 mod tests {
-    use understudy_protocol::ids::Epoch;
 
     use super::*;
 
@@ -252,7 +257,11 @@ mod tests {
         for epoch in 1..8 {
             let (source, mut log) =
                 (&logs[random.usize(..logs.len())], Log::new(Boundary::default()));
-            log.receive_fragment(Fragment { offset: 0, bytes: get_all_bytes(source) }).unwrap();
+            log.receive_fragment(
+                Fragment { offset: 0, bytes: get_all_bytes(source) },
+                Epoch(epoch),
+            )
+            .unwrap();
             log.truncate_after(random.u64(..=log.get_received_offset()));
             log.append_entry(&Entry::Start { epoch: Epoch(epoch), retraction_offset: None });
             for _ in 0..random.usize(..6) {
@@ -308,7 +317,7 @@ mod tests {
         for suffix in [&[1, 0, 0, 0, 9][..], get_all_bytes(&source)] {
             let (mut log, bytes) =
                 (Log::new(Boundary::default()), [get_all_bytes(&source), suffix].concat());
-            let result = log.receive_fragment(Fragment { offset: 0, bytes: &bytes });
+            let result = log.receive_fragment(Fragment { offset: 0, bytes: &bytes }, Epoch(1));
             assert_eq!(result, Err(MalformedEntry(end.position.offset)));
             assert_eq!((log.get_end(), log.get_received_offset()), (end, end.position.offset));
         }

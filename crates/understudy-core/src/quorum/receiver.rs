@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::replication::{EntryPosition, Fragment, LogProgress};
 
 use super::log::{Log, MalformedEntry};
@@ -70,6 +71,7 @@ impl LogReceiver {
         &mut self,
         state: &mut ReplicaState,
         fragment: Fragment<'_>,
+        max_epoch: Epoch,
     ) -> Result<(), MalformedEntry> {
         let Self::Matched { staged_log, announced_offset, early_fragments } = self else {
             return Ok(());
@@ -83,12 +85,12 @@ impl LogReceiver {
             }
             return Ok(());
         }
-        log.receive_fragment(fragment)?;
+        log.receive_fragment(fragment, max_epoch)?;
         while let Some(entry) =
             early_fragments.first_entry().filter(|it| *it.key() <= log.get_received_offset())
         {
             let (offset, bytes) = entry.remove_entry();
-            log.receive_fragment(Fragment { offset, bytes: &bytes })?;
+            log.receive_fragment(Fragment { offset, bytes: &bytes }, max_epoch)?;
         }
         let Some(staged) =
             staged_log.take_if(|it| it.get_end().position > state.log.get_end().position)
@@ -97,10 +99,8 @@ impl LogReceiver {
         };
         let offset = staged.get_start().position.offset;
         state.truncate_log(offset);
-        state.log.receive_fragment(Fragment {
-            offset,
-            bytes: staged.get_bytes(offset, staged.get_received_offset()),
-        })
+        let bytes = staged.get_bytes(offset, staged.get_received_offset());
+        state.log.receive_fragment(Fragment { offset, bytes }, max_epoch)
     }
 
     pub fn get_progress(&self, state: &ReplicaState) -> LogProgress {

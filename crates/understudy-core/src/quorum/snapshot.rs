@@ -86,7 +86,10 @@ impl Snapshot {
             return Err(SnapshotError::Inconsistent);
         }
         let mut log = Log::new(self.log_start);
-        log.receive_fragment(Fragment { offset: position.offset, bytes: &self.log_bytes })?;
+        log.receive_fragment(
+            Fragment { offset: position.offset, bytes: &self.log_bytes },
+            self.configuration.epoch,
+        )?;
         let end = log.get_end();
         let step = (self.history.find_last_step())
             .filter(|step| (first_step..=end.step).contains(step))

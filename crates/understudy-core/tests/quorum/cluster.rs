@@ -31,6 +31,8 @@ pub struct Parameters {
     pub loss_percentage: u32,
     pub duplication_percentage: u32,
     pub delay_percentage: u32,
+    /// The percentage of datagrams in which one byte changes. No promise holds then.
+    pub corruption_percentage: u32,
     pub step_duration: u64,
     pub max_record_bytes: usize,
     /// The largest difference between the rates of two clocks, in millionths.
@@ -47,6 +49,7 @@ impl Default for Parameters {
             loss_percentage: 0,
             duplication_percentage: 0,
             delay_percentage: 0,
+            corruption_percentage: 0,
             step_duration: 100 * MICROSECOND,
             max_record_bytes: 300,
             clock_skew: 9_000,
@@ -308,6 +311,23 @@ impl Cluster {
             return;
         }
         let mut message: Message<'_> = decode_value(bytes).unwrap();
+        let is_corrupt = self.parameters.corruption_percentage > 0
+            && self.random.u32(..100) < self.parameters.corruption_percentage;
+        let mut corrupt_bytes = if is_corrupt { bytes.to_vec() } else { Vec::new() };
+        if is_corrupt {
+            corrupt_bytes[self.random.usize(..bytes.len().min(100))] ^= self.random.u8(1..128);
+            let has_known_hosts = |message: &Message<'_>| match &message.body {
+                Body::Configuration { configuration, .. } => {
+                    configuration.members.iter().all(|it| self.is_known_host(it))
+                }
+                Body::Offer { member, .. } => self.is_known_host(member),
+                _ => true,
+            };
+            let Some(corrupt) = decode_value(&corrupt_bytes).ok().filter(has_known_hosts) else {
+                return;
+            };
+            message = Message { receiver: message.receiver, ..corrupt };
+        }
         if self.parameters.defect.is_some_and(|defect| !defect.alter_message(&mut message)) {
             return;
         }
@@ -316,7 +336,9 @@ impl Cluster {
         let answer = match self.find_index(replica) {
             Some(index) => {
                 let now = self.network.read_clock(host, self.now);
-                self.replicas[index].node.handle_message(now, &message).unwrap()
+                let result = self.replicas[index].node.handle_message(now, &message);
+                assert!(result.is_ok() || self.parameters.corruption_percentage > 0, "{result:?}");
+                result.ok().flatten()
             }
             None => (message.body != Body::Gone).then_some(Message {
                 sender: replica,
@@ -329,6 +351,10 @@ impl Cluster {
             self.send_datagram(host, sender, encode_value(&answer));
         }
         self.advance_replica(replica);
+    }
+
+    fn is_known_host(&self, member: &Member) -> bool {
+        get_host_index(member.host.agent) < self.parameters.host_count
     }
 
     fn load_snapshot(
@@ -345,9 +371,10 @@ impl Cluster {
             None if is_in_place => return false,
             None => {
                 let now = self.network.read_clock(host, self.now);
-                let node =
-                    Node::from_snapshot(now, target.clone(), self.create_settings(), snapshot)
-                        .unwrap();
+                let result =
+                    Node::from_snapshot(now, target.clone(), self.create_settings(), snapshot);
+                assert!(result.is_ok() || self.parameters.corruption_percentage > 0, "{result:?}");
+                let Ok(node) = result else { return false };
                 self.replicas.push(Replica::new(host, node, Process::new(0, Program::default())));
                 Ok(self.replicas.len() - 1)
             }

@@ -235,7 +235,17 @@ impl Cluster {
     fn submit_records(&mut self, replica: &mut Replica) {
         let (id, Some(process)) = (replica.get_id(), &mut replica.process) else { return };
         while let Some(bytes) = replica.node.peek_record() {
-            process.queue.push_back(decode_prefix(bytes).unwrap().0);
+            let step = process.program.step + process.queue.len() as u64 + 1;
+            let Some((record, _)) =
+                decode_prefix::<Record>(bytes).ok().filter(|it| it.0.step == step)
+            else {
+                assert!(
+                    self.parameters.corruption_percentage > 0,
+                    "the record of step {step} is wrong"
+                );
+                return replica.node.discard_process();
+            };
+            process.queue.push_back(record);
             replica.node.record_submission();
         }
         if !process.is_running && !process.queue.is_empty() {

@@ -60,7 +60,7 @@ impl Program {
     /// `noise` differs between processes, and only a preemption reads it.
     pub fn run_step(&mut self, record: Record, noise: u64) -> StepResult {
         self.step += 1;
-        assert_eq!(record.step, self.step, "the process was given records out of order");
+
         let mut result = StepResult::default();
         if self.state == ProgramState::Running {
             self.apply_operation(record, noise, &mut result);

@@ -334,3 +334,33 @@ fn a_primary_that_alone_survives_of_four_resumes_after_a_copy() {
         assert_freeze(cluster, 200 * MILLISECOND);
     });
 }
+
+/// Pauses a lazy follower until the others have discarded records that it lacks, and returns its host.
+fn leave_follower_behind(cluster: &mut Cluster) -> usize {
+    inject_fault(cluster, 0, Fault::ArbiterOutage, 4 * SECOND);
+    let host = inject_fault(cluster, 3, Fault::Pause, 4 * SECOND);
+    cluster.parameters.max_record_bytes = 1 << 20;
+    cluster.run_for(4 * SECOND - MILLISECOND);
+    cluster.parameters.max_record_bytes = 0;
+    (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+    host
+}
+
+#[test]
+fn a_follower_that_lacks_discarded_records_gets_a_snapshot_even_if_it_claims() {
+    for does_claim in [false, true] {
+        let mut cluster = Cluster::new(1, Parameters::default());
+        wait_until_settled(&mut cluster, 5 * SECOND);
+        let host = leave_follower_behind(&mut cluster);
+        cluster.snapshot_count = 0;
+        if does_claim {
+            cluster.inject_fault(host, Fault::Takeover, 0);
+        }
+        cluster.run_for(SECOND);
+        wait_until_settled(&mut cluster, 5 * SECOND);
+        // A claimant that cannot fetch the log asks its source to take over.
+        let expected_epoch = if does_claim { 3 } else { 1 };
+        assert_eq!((cluster.snapshot_count, get_record(&cluster).epoch.0), (1, expected_epoch));
+        assert_eq!(cluster.checker.violation, None);
+    }
+}

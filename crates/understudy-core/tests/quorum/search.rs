@@ -227,6 +227,21 @@ fn random_faults_violate_no_promise() {
 }
 
 #[test]
+fn corrupt_messages_cause_no_panic() {
+    for seed in get_seeds(0..200) {
+        println!("seed {seed}");
+        let mut random = fastrand::Rng::with_seed(seed);
+        let parameters = Parameters {
+            corruption_percentage: random.u32(1..10),
+            ..generate_parameters(&mut random, None)
+        };
+        let mut cluster = Cluster::new(seed, parameters);
+        inject_any_faults(&mut cluster, &mut random);
+        assert!(cluster.datagram_count > 0);
+    }
+}
+
+#[test]
 fn each_check_finds_a_planted_defect() {
     for (defect, expected) in [
         (Defect::SealHidesLog, Violation::Fork),

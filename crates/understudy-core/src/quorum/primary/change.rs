@@ -219,7 +219,7 @@ impl Primary {
             (Some(Change::Preparing { started_at, required_offset, digest }), Some(members)) => {
                 let followers = || self.followers.iter().filter(|it| members.contains(it.get_id()));
                 let held_offset = members.find_quorum_value(|replica| {
-                    self.find_follower(replica).map_or(u64::MAX, Progress::get_matched_offset)
+                    self.get_member_value(replica, u64::MAX, Progress::get_matched_offset)
                 });
                 let round_trip = followers().map(|it| it.round_trip.mean).max().unwrap_or_default();
                 if held_offset >= *required_offset

@@ -48,6 +48,7 @@ enum Authority {
 
 #[derive(Debug)]
 pub(super) struct Primary {
+    replica: ReplicaId,
     started_at: HostTime,
     /// The end of the start entry, or of a later retraction.
     start_offset: u64,
@@ -124,6 +125,7 @@ impl Primary {
         let start =
             state.log.append_entry(&Entry::Start { epoch: state.get_epoch(), retraction_offset });
         Self {
+            replica: state.get_id(),
             started_at: now,
             start_offset: start.position.offset,
             lease_wait_end,
@@ -182,7 +184,21 @@ impl Primary {
         get_value: impl Fn(&Progress) -> T,
     ) -> T {
         self.quorum
-            .find_quorum_value(|replica| self.find_follower(replica).map_or(own_value, &get_value))
+            .find_quorum_value(|replica| self.get_member_value(replica, own_value, &get_value))
+    }
+
+    fn get_member_value<T>(
+        &self,
+        replica: ReplicaId,
+        own_value: T,
+        get_value: impl Fn(&Progress) -> T,
+    ) -> T {
+        match replica == self.replica {
+            true => own_value,
+            false => {
+                get_value(self.find_follower(replica).expect("each possible member is a follower"))
+            }
+        }
     }
 
     /// Returns whether no earlier primary can still send to players.
