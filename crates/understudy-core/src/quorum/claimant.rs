@@ -13,7 +13,8 @@ use super::log::MalformedEntry;
 use super::receiver::LogReceiver;
 use super::state::ReplicaState;
 use super::timers::{
-    KEEPALIVE_INTERVAL, MIN_RETRY_DELAY, SEAL_GRACE_PERIOD, SILENCE_TIMEOUT, Timer,
+    KEEPALIVE_INTERVAL, MIN_RETRY_DELAY, SEAL_GRACE_PERIOD, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME,
+    Timer,
 };
 use crate::detector::PeerHealth;
 
@@ -131,7 +132,7 @@ impl Claimant {
             state.find_unsealed_end(now).filter(|end| !has_quorum || *end != End::Loss)
         {
             state.try_send_claim(now, environment, |state| state.create_end_claim(end));
-        } else if now - self.started_at > 3 * SILENCE_TIMEOUT {
+        } else if now - self.started_at > SLOW_TAKEOVER_TIME {
             state.arbiter.is_read_requested = true;
         }
         let log_end = state.log.get_end().position;

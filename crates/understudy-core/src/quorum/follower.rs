@@ -16,7 +16,7 @@ use super::state::ReplicaState;
 use super::suspicion::{Candidate, Opinion, Suspicion};
 use super::timers::{
     KEEPALIVE_INTERVAL, LEARNER_TIMEOUT, MAX_BATCH_DURATION, MAX_BATCH_INTERVAL, MAX_RETRY_DELAY,
-    MIN_RETRY_DELAY, QUORUM_TIMEOUT, SILENCE_TIMEOUT, Timer,
+    MIN_RETRY_DELAY, QUORUM_TIMEOUT, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME, Timer,
 };
 use crate::detector::PeerHealth;
 
@@ -257,7 +257,7 @@ impl Follower {
             (self.suspicion, self.next_poll_at) = (Some(Suspicion::new(now)), now);
         }
         // The record may have changed without a message. An earlier read would delay the claim.
-        if self.get_suspicion_time().is_some_and(|it| now - it > 3 * SILENCE_TIMEOUT) {
+        if self.get_suspicion_time().is_some_and(|it| now - it > SLOW_TAKEOVER_TIME) {
             state.arbiter.is_read_requested = true;
         }
         verdict
@@ -364,18 +364,7 @@ impl Follower {
         let mut deadline = None;
         if let Some(started_at) = self.get_suspicion_time() {
             if now >= self.next_poll_at {
-                let max_delay = if now - started_at > 3 * SILENCE_TIMEOUT {
-                    KEEPALIVE_INTERVAL
-                } else {
-                    MAX_RETRY_DELAY / 2
-                };
-                self.next_poll_at = now + (now - started_at).clamp(MIN_RETRY_DELAY, max_delay);
-                // The host of the primary answers if that replica is gone.
-                for member in &state.configuration.members {
-                    if member.replica != state.get_id() {
-                        state.send_body(environment, member, self.create_poll(state, false));
-                    }
-                }
+                self.send_polls(now, state, environment, now - started_at);
             }
             deadline = Some(self.next_poll_at);
         }
@@ -389,6 +378,24 @@ impl Follower {
             deadline = Some(deadline.unwrap_or(self.next_notice_at).min(self.next_notice_at));
         }
         state.timers.set_timer(Timer::Transmission, deadline.unwrap_or(now));
+    }
+
+    /// Polls the other followers, after a suspicion of `duration`.
+    fn send_polls(
+        &mut self,
+        now: HostTime,
+        state: &ReplicaState,
+        environment: &mut impl Environment,
+        duration: Duration,
+    ) {
+        let is_slow = duration > SLOW_TAKEOVER_TIME;
+        let max_delay = if is_slow { KEEPALIVE_INTERVAL } else { MAX_RETRY_DELAY / 2 };
+        self.next_poll_at = now + duration.clamp(MIN_RETRY_DELAY, max_delay);
+        // The host of the primary answers if that replica is gone.
+        let members = &state.configuration.members[usize::from(!is_slow)..];
+        for member in members.iter().filter(|member| member.replica != state.get_id()) {
+            state.send_body(environment, member, self.create_poll(state, false));
+        }
     }
 
     fn send_notice(

@@ -82,7 +82,10 @@ impl Log {
         debug_assert_eq!(self.get_received_offset(), self.get_end().position.offset);
         self.bytes.push_value(entry);
         let boundary = compute_boundary(self.get_end(), entry, self.get_received_offset());
-        self.boundaries.push_back(boundary.expect("the epoch of a start entry increases"));
+        self.boundaries.push_back(
+            boundary
+                .expect("a start entry raises the epoch, and a digest entry follows its record"),
+        );
         self.get_end()
     }
 

@@ -96,6 +96,9 @@ impl Snapshot {
             .filter(|_| end.position.epoch == self.configuration.epoch)
             .ok_or(SnapshotError::Inconsistent)?;
         let keeps_log = is_matched && state.log.get_received_offset() >= end.position.offset;
+        if keeps_log && step > state.log.get_end().step {
+            return Err(SnapshotError::Inconsistent);
+        }
         // This process may have the only state that players have seen.
         let reproduced = (state.process.as_ref())
             .and_then(|process| state.log.find_last_digest(|it| process.has_reproduced(&it.entry)));

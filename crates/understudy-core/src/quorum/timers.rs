@@ -15,6 +15,9 @@ pub(super) const MIN_RETRY_DELAY: Duration = from_milliseconds(2);
 pub(super) const MAX_RETRY_DELAY: Duration = from_milliseconds(20);
 /// A replica on a live host has failed if it is silent, or its process is blocked, for this long.
 pub(super) const SILENCE_TIMEOUT: Duration = from_milliseconds(300);
+/// The time beyond a round trip for which a follower must owe an answer, before the primary believes that
+/// its host has failed.
+pub(super) const FAILURE_CONFIRMATION_TIMEOUT: Duration = from_milliseconds(10);
 /// The longest lease, which a link with a round trip of a third of it needs.
 pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
 
@@ -54,6 +57,8 @@ pub(super) const MAX_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(300);
 pub(super) const SEAL_GRACE_PERIOD: Duration = from_milliseconds(5);
 /// The validity of the answer to a poll, and the time after which its absence counts.
 pub(super) const POLL_TIMEOUT: Duration = from_milliseconds(40);
+/// A takeover that lasts this long has met another obstacle, so its replicas read the record and poll less.
+pub(super) const SLOW_TAKEOVER_TIME: Duration = from_milliseconds(900);
 /// A stop that cannot name a final step is recorded after this time.
 pub(super) const FORCED_STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A learner that gets no log for this long retires.

@@ -36,7 +36,8 @@ fn wait_until_settled(cluster: &mut Cluster, timeout: u64) {
 #[track_caller]
 fn assert_freeze(cluster: &Cluster, limit: u64) {
     let freeze = cluster.checker.measure_freeze(cluster.now);
-    assert!(freeze <= limit, "the freeze is {} microseconds", freeze / 1_000);
+    println!("freeze: {} microseconds", freeze / 1_000);
+    assert!(freeze <= limit);
 }
 
 fn get_record(cluster: &Cluster) -> &Configuration {
@@ -136,13 +137,15 @@ fn a_paused_member_rejoins_from_the_log() {
 
 #[test]
 fn a_false_verdict_during_an_outage_of_the_arbiter_costs_nothing() {
-    run_scenario(2, |cluster| {
-        inject_fault(cluster, 0, Fault::ArbiterOutage, 2 * SECOND);
-        inject_fault(cluster, 1, Fault::FalseVerdict, SECOND);
-        cluster.run_for(4 * SECOND);
-        assert_freeze(cluster, TICK_INTERVAL + MILLISECOND);
-        assert_eq!(cluster.arbiter.write_count, 0);
-    });
+    for index in [0, 1] {
+        run_scenario(2, |cluster| {
+            inject_fault(cluster, 0, Fault::ArbiterOutage, 2 * SECOND);
+            inject_fault(cluster, index, Fault::FalseVerdict, SECOND);
+            cluster.run_for(4 * SECOND);
+            assert_freeze(cluster, TICK_INTERVAL + MILLISECOND);
+            assert_eq!(cluster.arbiter.write_count, 0);
+        });
+    }
 }
 
 #[test]

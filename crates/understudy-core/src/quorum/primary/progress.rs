@@ -15,7 +15,8 @@ use crate::detector::PeerHealth;
 use crate::quorum::log::{Log, LoggedDigest};
 use crate::quorum::receiver::WINDOW_BYTES;
 use crate::quorum::timers::{
-    KEEPALIVE_INTERVAL, MAX_LEASE_DURATION, SILENCE_TIMEOUT, VOTE_TIMEOUT, compute_retry_delay,
+    FAILURE_CONFIRMATION_TIMEOUT, KEEPALIVE_INTERVAL, MAX_LEASE_DURATION, SILENCE_TIMEOUT,
+    VOTE_TIMEOUT, compute_retry_delay,
 };
 
 /// The bytes that a timeout sends again. The answer shows whether more are missing.
@@ -118,6 +119,7 @@ pub(super) struct Progress {
     pub lost_at: HostTime,
 
     pub condition: Condition,
+    has_host_failed: bool,
     /// Since when `condition` has not been `Responsive`.
     pub unresponsive_since: Option<HostTime>,
     pub heard_at: HostTime,
@@ -158,6 +160,7 @@ impl Progress {
             rewound_at: HostTime(0),
             lost_at: HostTime(0),
             condition: Condition::Responsive,
+            has_host_failed: false,
             unresponsive_since: None,
             heard_at: now,
             waiting_since: None,
@@ -317,9 +320,14 @@ impl Progress {
             self.stepped_at = now;
         }
         let is_overdue = |since: HostTime| now - since > SILENCE_TIMEOUT + self.round_trip.mean;
+        // A follower that answers promptly refutes the failure detector.
+        let is_late =
+            |since: HostTime| now - since > FAILURE_CONFIRMATION_TIMEOUT + self.round_trip.mean;
+        self.has_host_failed = health == PeerHealth::Failed
+            && (self.execution.is_none() || self.waiting_since.is_some_and(is_late));
         self.condition = if self.condition == Condition::Gone {
             Condition::Gone
-        } else if health == PeerHealth::Failed || self.waiting_since.is_some_and(is_overdue) {
+        } else if self.has_host_failed || self.waiting_since.is_some_and(is_overdue) {
             Condition::Silent
         } else if self.blocked_since.is_some_and(is_overdue) || now - self.stepped_at > VOTE_TIMEOUT
         {
@@ -355,10 +363,15 @@ impl Progress {
         mut append: Append<'a>,
         mut send_append: impl FnMut(&Member, Append<'a>),
     ) {
+        let is_timeout = now >= self.get_request_deadline();
+        // Datagrams to an address that does not resolve stay charged to the socket for seconds.
+        if self.has_host_failed && !is_timeout {
+            return;
+        }
         let is_streaming = !matches!(self.stream, Stream::Probing(None) | Stream::NeedsSnapshot);
         let window_end = demand.flushed_offset.min(self.acknowledged_offset + WINDOW_BYTES);
+        let window_end = if self.has_host_failed { self.sent_offset } else { window_end };
         let has_bytes = is_streaming && self.sent_offset < window_end;
-        let is_timeout = now >= self.get_request_deadline();
         let answer = if is_timeout
             || self.requested_at < Some(demand.required_time)
             || (has_bytes && window_end < demand.flushed_offset)
