@@ -13,8 +13,7 @@ use super::log::MalformedEntry;
 use super::receiver::LogReceiver;
 use super::state::ReplicaState;
 use super::timers::{
-    KEEPALIVE_INTERVAL, MIN_RETRY_DELAY, SEAL_GRACE_PERIOD, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME,
-    Timer,
+    KEEPALIVE_INTERVAL, MIN_RETRY_DELAY, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME, Timer,
 };
 use crate::detector::PeerHealth;
 
@@ -159,11 +158,12 @@ impl Claimant {
             return false;
         }
         // A member whose records are not adopted must discard its process.
-        // An old primary that is alive has the longest log, and nothing can be sent during its lease anyway.
+        // Each lease covers a few round trips.
 
-        state
-            .timers
-            .start_timer(Timer::SealGrace, state.grants.expires_at.max(now + SEAL_GRACE_PERIOD));
+        state.timers.start_timer(
+            Timer::SealGrace,
+            state.grants.expires_at.max(now + state.settings.lease_duration),
+        );
         let is_alive =
             |member: &Member| environment.get_health(member.host.agent) == PeerHealth::Alive;
         // Without any process nothing can resume, so the wait is free.

@@ -232,7 +232,8 @@ impl Follower {
         // A claim of the primary may have made this learner a member.
         let is_omitted = state.arbiter.confirmed_at > Some(self.heard_at + LEARNER_TIMEOUT);
         let is_expired = now - self.heard_at > LEARNER_TIMEOUT && is_omitted;
-        (is_expired || state.departure.is_some()).then_some(Completion::Retired)
+        (is_expired || (state.departure.is_some() && verdict.is_some()))
+            .then_some(Completion::Retired)
     }
 
     /// Starts or ends the suspicion. Returns why the primary counts as failed, if it does.

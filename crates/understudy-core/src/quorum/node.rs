@@ -118,7 +118,9 @@ impl Node {
             }
             (Body::Dismissed { sequence }, Role::Follower(_)) => {
                 // Without a report since the offer, no claim can name this learner.
-                if *sequence == state.report_count && !state.is_member() {
+                if (*sequence == state.report_count || state.departure.is_some())
+                    && !state.is_member()
+                {
                     self.role = Role::Completed(Completion::Retired);
                 }
                 None
@@ -268,9 +270,11 @@ impl Node {
     }
 
     /// Sends what is due, and returns when the driver must call [`Self::update_state`] and this again.
+    /// That includes `driver_deadline`, since the lateness of the next call shows pauses and a lack of CPU.
     pub fn send_messages(
         &mut self,
         now: HostTime,
+        driver_deadline: Option<HostTime>,
         environment: &mut impl Environment,
     ) -> Option<HostTime> {
         let state = &mut self.state;
@@ -290,7 +294,8 @@ impl Node {
         if state.arbiter.needs_read(now) && state.can_send_request(now) {
             state.send_request(environment, ArbiterOperation::Read, false);
         }
-        self.next_deadline = state.timers.find_next_deadline(now);
+        self.next_deadline =
+            state.timers.find_next_deadline(now).into_iter().chain(driver_deadline).min();
         self.next_deadline
     }
 

@@ -53,8 +53,6 @@ pub(super) const MIN_BACKGROUND_REPAIR_DELAY: Duration = from_milliseconds(500);
 pub(super) const MAX_BACKGROUND_REPAIR_DELAY: Duration = Duration::from_secs(8);
 pub(super) const MAX_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(300);
 
-/// The least time for which a claimant that has a seal quorum waits for other members on live hosts.
-pub(super) const SEAL_GRACE_PERIOD: Duration = from_milliseconds(5);
 /// The validity of the answer to a poll, and the time after which its absence counts.
 pub(super) const POLL_TIMEOUT: Duration = from_milliseconds(40);
 /// A takeover that lasts this long has met another obstacle, so its replicas read the record and poll less.

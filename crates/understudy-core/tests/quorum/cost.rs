@@ -121,7 +121,7 @@ impl Group {
         if has_run {
             node.update_state(self.now, &mut self.environment);
         }
-        node.send_messages(self.now, &mut self.environment);
+        node.send_messages(self.now, None, &mut self.environment);
     }
 
     fn deliver_messages(&mut self) {
@@ -146,7 +146,7 @@ impl Group {
         primary.update_state(self.now, &mut self.environment);
         record[..8].copy_from_slice(&primary.get_last_step().get_next().0.to_le_bytes());
         primary.append_record(&record, true);
-        primary.send_messages(self.now, &mut self.environment);
+        primary.send_messages(self.now, None, &mut self.environment);
         self.deliver_messages();
         self.advance_node(0);
         self.deliver_messages();

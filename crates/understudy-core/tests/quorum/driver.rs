@@ -8,7 +8,7 @@ use understudy_protocol::records::Member;
 use understudy_protocol::replication::{ClockSample, HostReport, Message, ProgramState};
 
 use crate::cluster::{Cluster, Event};
-use crate::network::{MICROSECOND, MILLISECOND, SECOND, get_host_index};
+use crate::network::{MICROSECOND, MILLISECOND, SECOND, SUSPICION_TIMEOUT, get_host_index};
 use crate::program::{Operation, Process, Record};
 
 pub const TICK_INTERVAL: u64 = 33 * MILLISECOND;
@@ -24,6 +24,7 @@ pub struct Replica {
     pub failed_digests: Vec<u64>,
     /// The time of its only valid `Event::Wake`.
     pub wake_time: u64,
+    advanced_at: u64,
     checked_step: u64,
     next_tick_time: u64,
     next_input_time: u64,
@@ -40,6 +41,7 @@ impl Replica {
             process: Some(process),
             failed_digests: Vec::new(),
             wake_time: u64::MAX,
+            advanced_at: 0,
             checked_step: 0,
             next_tick_time: 0,
             next_input_time: 0,
@@ -138,6 +140,14 @@ impl Cluster {
         let mut replica = self.replicas.remove(index);
         let (host, now) = (replica.host, self.network.read_clock(replica.host, self.now));
         replica.process.take_if(|_| !replica.node.has_process());
+        // The failure detector of the host reports its pauses.
+        let pause = self.network.hosts[host].pause;
+        if pause.end - pause.start >= SUSPICION_TIMEOUT
+            && (replica.advanced_at + 1..=self.now).contains(&pause.end)
+        {
+            replica.node.record_pause(now);
+        }
+        replica.advanced_at = self.now;
         let environment = &mut HostEnvironment {
             cluster: self,
             host,
@@ -155,6 +165,8 @@ impl Cluster {
             self.append_record(&mut replica).min(transfer_time)
         };
         self.submit_records(&mut replica);
+        let step_deadline =
+            (step_time < u64::MAX).then(|| self.network.read_clock(host, step_time + 1));
         let environment = &mut HostEnvironment {
             cluster: self,
             host,
@@ -162,13 +174,12 @@ impl Cluster {
             process: &replica.process,
             failed_digests: &replica.failed_digests,
         };
-        let deadline = replica.node.send_messages(now, environment);
+        let deadline = replica.node.send_messages(now, step_deadline, environment);
         if let Some(completion) = replica.node.get_completion() {
             return self.trace_event(|| format!("{} completes: {completion:?}", id.0));
         }
         assert!(deadline > Some(now), "a node has no deadline in the future: {:#?}", replica.node);
-        let wake_time =
-            deadline.map_or(u64::MAX, |it| self.network.find_true_time(host, it)).min(step_time);
+        let wake_time = deadline.map_or(u64::MAX, |it| self.network.find_true_time(host, it));
         if wake_time < replica.wake_time || replica.wake_time <= self.now {
             replica.wake_time = wake_time;
             self.schedule_event(wake_time, host, Event::Wake(id));

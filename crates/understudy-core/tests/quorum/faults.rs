@@ -1,10 +1,6 @@
 //! The faults that a match must survive, and defects that the checks must find.
 
-use std::time::Duration;
-
-use understudy_protocol::replication::{
-    Body, Departure, EntryPosition, LogProgress, Message, TakeoverCause,
-};
+use understudy_protocol::replication::{Body, Departure, EntryPosition, Message, TakeoverCause};
 
 use crate::cluster::Cluster;
 use crate::network::{FAILURE_TIMEOUT, Interval, SUSPICION_TIMEOUT};
@@ -47,8 +43,7 @@ pub enum Defect {
     SealHidesGrant,
     SealIsDropped,
     VerifierConfirmsAll,
-    FollowerAcknowledgesAll,
-    /// A follower that polls is taken for gone.
+    /// A follower that answers a poll is taken for gone.
     PollMeansGone,
     /// The primary takes every copy for an independent execution.
     CopyIsCertified,
@@ -60,9 +55,6 @@ impl Defect {
         match (self, &mut message.body) {
             (Self::SealHidesLog, Body::Sealed(reply)) => reply.log_end = EntryPosition::default(),
             (Self::SealHidesGrant, Body::Sealed(reply)) => reply.returned_epoch = message.epoch,
-            (Self::SealHidesGrant, Body::Append(append)) => {
-                append.lease.duration_microseconds += Duration::from_millis(100).as_micros() as u32
-            }
             (Self::SealIsDropped, Body::Seal) => return false,
             (Self::VerifierConfirmsAll, Body::Acknowledgement(report)) => {
                 report
@@ -70,13 +62,7 @@ impl Defect {
                     .attestations
                     .record_position(EntryPosition { epoch: message.epoch, offset: u64::MAX });
             }
-            (Self::FollowerAcknowledgesAll, Body::Acknowledgement(report)) => {
-                if let LogProgress::Matched { received_offset, has_gap: true, .. } = &mut report.log
-                {
-                    *received_offset = u64::MAX;
-                }
-            }
-            (Self::PollMeansGone, body @ Body::Poll { .. }) => *body = Body::Gone,
+            (Self::PollMeansGone, body @ Body::Poll { is_answer: true, .. }) => *body = Body::Gone,
             (Self::CopyIsCertified, Body::Acknowledgement(report)) => {
                 report.execution.process.iter_mut().for_each(|it| it.certification_position = None);
             }

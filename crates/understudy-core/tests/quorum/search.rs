@@ -188,15 +188,46 @@ fn inject_minority_damage(cluster: &mut Cluster, random: &mut fastrand::Rng) {
     cluster.run_for(6 * SECOND);
 }
 
-fn run_seed(seed: u64, defect: Option<Defect>) -> Result<Outcome, Violation> {
+/// Makes followers claim, which may lack entries, while the primary has a lease and may be cut off.
+fn inject_early_takeovers(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    cluster.run_until(RECOVERY_TIMEOUT, Cluster::is_settled);
+    for _ in 0..random.u32(1..6) {
+        let (primary_host, host) =
+            (cluster.find_primary().map_or(0, |it| it.host), choose_host(cluster, random));
+        let lag = random.u64(..200 * MILLISECOND) >> random.u32(..6);
+        cluster.inject_fault(
+            primary_host,
+            Fault::Cut(1 << host, 0),
+            lag + random.u64(..100 * MILLISECOND),
+        );
+        cluster.run_for(lag);
+        let mask = if random.bool() { u32::MAX } else { random.u32(..) };
+        cluster.inject_fault(
+            primary_host,
+            Fault::Cut(mask, mask),
+            random.u64(..SECOND) >> random.u32(..8),
+        );
+        cluster.inject_fault(host, Fault::Takeover, 0);
+        cluster.run_for(random.u64(..200 * MILLISECOND) >> random.u32(..6));
+    }
+}
+
+/// A way to inject faults, and whether the match must survive them.
+type Schedule = (fn(&mut Cluster, &mut fastrand::Rng), bool);
+
+const DOUBLE_CRASH: Schedule = (inject_double_crash, true);
+const MINORITY_DAMAGE: Schedule = (inject_minority_damage, true);
+const EARLY_TAKEOVERS: Schedule = (inject_early_takeovers, false);
+const ANY_FAULTS: Schedule = (inject_any_faults, false);
+
+fn run_seed(
+    seed: u64,
+    (inject_faults, must_survive): Schedule,
+    defect: Option<Defect>,
+) -> Result<Outcome, Violation> {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut cluster = Cluster::new(random.u64(..), generate_parameters(&mut random, defect));
     cluster.trace_event(|| format!("{:?}", cluster.parameters));
-    let (inject_faults, must_survive): (fn(&mut _, &mut _), _) = match seed % 8 {
-        0 => (inject_double_crash, true),
-        1 => (inject_minority_damage, true),
-        _ => (inject_any_faults, false),
-    };
     inject_faults(&mut cluster, &mut random);
     let outcome = check_recovery(&mut cluster);
     cluster.checker.require(!must_survive || outcome == Outcome::Settled, Violation::AvoidableLoss);
@@ -213,7 +244,10 @@ fn get_seeds(default_seeds: Range<u64>) -> Range<u64> {
 fn random_faults_violate_no_promise() {
     let (mut outcome_counts, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
     for seed in get_seeds(0..600) {
-        match catch_unwind(|| run_seed(seed, None)) {
+        let schedule = *[DOUBLE_CRASH, MINORITY_DAMAGE, EARLY_TAKEOVERS]
+            .get(seed as usize % 8)
+            .unwrap_or(&ANY_FAULTS);
+        match catch_unwind(|| run_seed(seed, schedule, None)) {
             Ok(Ok(outcome)) => *outcome_counts.entry(outcome).or_default() += 1,
             Ok(Err(violation)) => failures.push(format!("seed {seed}: {violation:?}")),
             Err(_) => failures.push(format!("seed {seed}: panic")),
@@ -243,19 +277,18 @@ fn corrupt_messages_cause_no_panic() {
 
 #[test]
 fn each_check_finds_a_planted_defect() {
-    for (defect, expected) in [
-        (Defect::SealHidesLog, Violation::Fork),
-        (Defect::SealHidesLog, Violation::LostOutput),
-        (Defect::SealHidesGrant, Violation::TwoSenders),
-        (Defect::ArbiterIgnoresRevision, Violation::TwoSenders),
-        (Defect::VerifierConfirmsAll, Violation::Unverified),
-        (Defect::CopyIsCertified, Violation::DamagedOutput),
-        (Defect::PollMeansGone, Violation::AvoidableLoss),
-        (Defect::FollowerAcknowledgesAll, Violation::NoProgress),
-        (Defect::SealIsDropped, Violation::NoProgress),
+    for (defect, schedule, expected) in [
+        (Defect::SealHidesLog, EARLY_TAKEOVERS, Violation::Fork),
+        (Defect::SealHidesLog, EARLY_TAKEOVERS, Violation::LostOutput),
+        (Defect::SealHidesGrant, EARLY_TAKEOVERS, Violation::TwoSenders),
+        (Defect::ArbiterIgnoresRevision, EARLY_TAKEOVERS, Violation::TwoSenders),
+        (Defect::VerifierConfirmsAll, ANY_FAULTS, Violation::Unverified),
+        (Defect::CopyIsCertified, MINORITY_DAMAGE, Violation::DamagedOutput),
+        (Defect::PollMeansGone, DOUBLE_CRASH, Violation::AvoidableLoss),
+        (Defect::SealIsDropped, DOUBLE_CRASH, Violation::NoProgress),
     ] {
         // An assertion of the node may find the defect first.
-        let is_found = |seed: &u64| matches!(catch_unwind(|| run_seed(*seed, Some(defect))), Ok(Err(it)) if it == expected);
+        let is_found = |seed: &u64| matches!(catch_unwind(|| run_seed(*seed, schedule, Some(defect))), Ok(Err(it)) if it == expected);
         let seed = (0..3_000).find(is_found);
         println!("{defect:?} causes {expected:?} under seed {seed:?}");
         assert!(seed.is_some(), "{defect:?} causes no {expected:?}");

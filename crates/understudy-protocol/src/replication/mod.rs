@@ -131,9 +131,9 @@ pub enum Body<'a> {
         /// The `sequence` of its latest report.
         sequence: u64,
     },
-    /// Answers `Offer`: the match needs no further replica.
+    /// Answers `Offer`, or the `Depart` of a learner: the match does not need the receiver.
     Dismissed {
-        /// The `sequence` of the offer.
+        /// The `sequence` of the offer, or 0.
         sequence: u64,
     },
     /// The sender does not exist. Its host answers for it.

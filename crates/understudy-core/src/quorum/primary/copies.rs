@@ -199,7 +199,10 @@ impl Primary {
         let has_ended = state.find_released_exit().is_some();
         for index in 0..self.followers.len() {
             let copy = &self.followers[index];
-            if copy.comparison.is_certified || copy.comparison.output.get_equal_step().is_none() {
+            if copy.comparison.is_certified
+                || !copy.comparison.memory.is_open()
+                || copy.comparison.output.get_equal_step().is_none()
+            {
                 continue;
             }
             let end = copy.get_process().and_then(|process| process.certification_position);

@@ -242,6 +242,10 @@ impl Primary {
             let is_accepted = member.replica == sender && self.accept_learner(now, state, member);
             return (!is_accepted).then_some(Body::Dismissed { sequence: *sequence });
         }
+        if matches!(body, Body::Depart(_)) && !self.quorum.is_possible_member(sender) {
+            self.followers.retain(|follower| follower.get_id() != sender);
+            return Some(Body::Dismissed { sequence: 0 });
+        }
         let resumed_at = self.resumed_at;
         let Some(follower) = self.find_follower_mut(sender) else {
             return Some(state.describe_configuration(true));
