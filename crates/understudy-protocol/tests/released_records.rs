@@ -101,6 +101,16 @@ fn zone_turns_only_its_host_into_an_object_that_earlier_releases_read() {
 }
 
 #[test]
+fn record_that_an_earlier_release_has_rewritten_without_zones_is_still_the_claim() {
+    let rewritten = MatchRecord::decode_record(POSITIONAL_RECORD.as_bytes()).unwrap();
+    let mut claim = rewritten.clone();
+    (claim.primary.host.zone, claim.backup.host.zone) = (Some("east".into()), Some("west".into()));
+    assert!(rewritten.is_result_of(&claim));
+    claim.backup.replica = claim.primary.replica;
+    assert!(!rewritten.is_result_of(&claim));
+}
+
+#[test]
 fn reads_and_writes_the_records_of_hosts() {
     assert!(assert_round_trip::<HostRecord>(HOST_RECORD).is_cordoned);
     assert_eq!(assert_round_trip::<HostLiveness>(HOST_LIVENESS).load.spare_count, 3);

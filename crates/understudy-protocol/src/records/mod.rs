@@ -408,7 +408,11 @@ impl MatchRecord {
             manifest: None,
             ..end
         });
-        Self { end, ..self.clone() } == *claim
+        let mut record = Self { end, ..self.clone() };
+        // An agent of release 0.2.0 drops the zones when it adds itself to those hosts.
+        record.primary.host.zone.clone_from(&claim.primary.host.zone);
+        record.backup.host.zone.clone_from(&claim.backup.host.zone);
+        record == *claim
     }
 }
 
