@@ -30,6 +30,21 @@ Gaps, ended matches, aborts, refused exports, drains and exits each had their ow
 | Copies | Three wherever hosts exist. The commit quorum, restored when a holder restarts or is down for 15 s | The quorum, which follows the number of members |
 | Serving from one disk when all other hosts are down | Allow it, as before. Refuse | Refuse, so that whatever was served survives any one disk. `host remove` lowers the quorum |
 
+## Measurements
+
+Milliseconds for the whole command on a local cluster of three hosts, in three alternating runs. The machine had a load of 30 to 60 on 32 cores,
+and the new command was an optimised debug build. The large match has 60 MB of output and a file of 200 MB.
+
+| Command | Small, `fea19856` | Small, now | Large, `fea19856` | Large, now |
+|---|---|---|---|---|
+| `match logs`, running | 14, 15, 11 | 15, 21, 21 | 149, 270, 262 | 325, 271, 255 |
+| `match stop` | 108, 108, 110 | 99, 100, 111 | 637, 660, 666 | 705, 432, 531 |
+| `match logs`, ended | 16, 16, 11 | 9, 11, 11 | 143, 249, 136 | 342, 250, 338 |
+| `match files` | 15, 10, 11 | 11, 13, 12 | 935, 688, 777 | 664, 886, 557 |
+
+A long output is slower, since each request of 1 MiB verifies its chunks and asks the holders again. The two were not timed apart.
+A host with 50 members of recorded matches that print in every tick made 280 syncs in 45 s, which would be 75 a second for 600.
+
 ## What it costs
 
 - In a cluster of two hosts, the results of a match that is aborted after one has died need that host, a new one, or `host remove`.
