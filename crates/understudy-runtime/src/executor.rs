@@ -41,7 +41,8 @@ pub struct Executor<'a> {
     /// The request that suspends the process until the next step.
     pub file_request: Option<FileRequest>,
     pub was_preempted: bool,
-    pub has_slice_ended: bool,
+    /// The time slices that threads have used up in the step. The clocks lack most of their time.
+    pub slice_count: u64,
     /// Whether the step has an update for a player.
     pub has_update: bool,
     /// What this host has measured of the slices in the step.
@@ -76,7 +77,7 @@ impl<'a> Executor<'a> {
             translator,
             file_request: None,
             was_preempted: false,
-            has_slice_ended: false,
+            slice_count: 0,
             has_update: false,
             slice_update: SliceUpdate::default(),
         }
@@ -184,14 +185,14 @@ impl<'a> Executor<'a> {
             }
             let next_timer = self.wake_threads();
             if self.task.threads.can_progress() {
-                if self.is_too_far_ahead(now) {
+                let is_too_far_ahead = self.is_too_far_ahead(now);
+                if is_too_far_ahead && self.slice_count == 0 {
                     self.task.is_waiting_for_real_time = true;
                     self.task.computation.sample_deferred_computation();
                     return RunEnd::Interrupted { next_timer: Some(now) };
                 }
-                // Inputs and updates do not wait for a slice.
                 let resumes_slice = self.task.threads.select_thread();
-                if self.has_slice_ended || (resumes_slice && self.has_update) {
+                if is_too_far_ahead || self.should_end_between_slices(resumes_slice, next_timer) {
                     let wakes_on_input = self.get_kernel().wakes_on_input();
                     return RunEnd::BetweenSlices { next_timer, wakes_on_input };
                 }

@@ -25,8 +25,6 @@ const PROBE_LENGTH_PER_TICK: u64 = 32;
 const PAUSE_PROBE_LENGTH_PER_TICK: u64 = 512;
 /// The least length of the last probe before a preemption, which costs far more.
 const LAST_PROBE_LENGTH: u64 = 16_384;
-/// The bound on a probe at the end of a slice, which delays the tick. A longer cycle just uses up its slices.
-const MAX_SLICE_PROBE_LENGTH: u64 = 512;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
 /// The virtual cost of `rdtsc` or another emulated instruction, which is about the real cost of its trap.
@@ -310,33 +308,8 @@ impl Executor<'_> {
         })
     }
 
-    /// Returns `None` if the current thread runs on, since only a short slice has ended.
-    fn handle_exhausted_count(&mut self) -> Option<Stop> {
-        let thread = self.task.threads.get_current();
-        let registers = &thread.context.registers;
-        self.has_slice_ended = !thread.slices.is_short;
-        if thread.slices.polling_states.contains_state(registers) {
-            return Some(Stop::Polling);
-        }
-        if thread.slices.is_short {
-            self.begin_slice(None);
-            return None;
-        }
-        // Most runs that are a little longer than a slice need no probe.
-        let slice_count = thread.slices.slice_count;
-        let may_spin =
-            thread.last_cycle.is_some() || spin::is_near_pause(&thread.context, self.memory);
-        if !(slice_count.is_power_of_two() || slice_count == 0 && may_spin) {
-            return Some(Stop::SliceEnd);
-        }
-        let max_length =
-            select_probe_length(thread, self.memory, slice_count.clamp(1, TICKS_PER_SECOND));
-        let stop = self.probe_spin(max_length.min(MAX_SLICE_PROBE_LENGTH));
-        stop.or_else(|| self.leave_clock_read().map(Stop::Exited)).or(Some(Stop::SliceEnd))
-    }
-
     /// Single-steps the current thread to find a spin of at most `max_length` instructions.
-    fn probe_spin(&mut self, max_length: u64) -> Option<Stop> {
+    pub fn probe_spin(&mut self, max_length: u64) -> Option<Stop> {
         let Thread { context, last_cycle, .. } = self.task.threads.get_current_mut();
         let version = self.task.machine_version;
         match spin::find_spin(context, self.memory, max_length as usize, last_cycle, version) {

@@ -11,7 +11,8 @@ use understudy_protocol::time::GuestTime;
 
 use crate::clock::{ClockKind, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
-use crate::spin::PollingStates;
+use crate::run::Stop;
+use crate::spin::{PollingStates, ProbeBackoff};
 use crate::threads::Preemption;
 
 /// The CPU time for which the primary calibrates the count of each thread.
@@ -22,8 +23,13 @@ const MAX_BRANCH_COUNT: u32 = 1 << 19;
 const INITIAL_BRANCH_COUNT: u32 = 1 << 18;
 /// The virtual cost of a slice, which is less than its real one. The next record brings the rest.
 const SLICE_COST_NANOSECONDS: u64 = 250_000;
-/// The bound on the slice of a thread that polls under a lock. It only has to stop at another point.
-const MAX_POLLING_BRANCH_COUNT: u32 = 256;
+/// The bound on a part of the slice of a thread that has polled under a lock.
+const MAX_POLLING_BRANCH_COUNT: u32 = 1_024;
+
+/// The slices of a step in which no thread waits for an input or for a near timer.
+const MAX_STEP_SLICE_COUNT: u64 = 8;
+/// A timer is near unless that many times the slices of the step fit before it, which allows for a slow backup.
+const TIMER_DISTANCE_FACTOR: u64 = 4;
 
 /// A thread runs natively once it has blocked this often, and over this time, without using up a slice.
 const MIN_SHORT_RUN_COUNT: u32 = 128;
@@ -44,10 +50,10 @@ pub struct ThreadSlices {
     backoff_count: u32,
     /// The mean count of a slice.
     branch_count: u32,
-    /// The rest of the current slice, if one has begun.
+    /// The rest of the current part of the slice, if one has begun, and the count of its later parts.
     pub remaining_count: Option<u64>,
-    /// Whether that slice is a short one, for a thread that was in one of its `polling_states`.
-    pub is_short: bool,
+    deferred_count: u32,
+    pub probe_backoff: ProbeBackoff,
     pub polling_states: PollingStates,
     /// The slices since the last syscall or spin, and the CPU time of the thread after the first of them.
     pub slice_count: u64,
@@ -63,7 +69,8 @@ impl ThreadSlices {
             backoff_count: 0,
             branch_count: INITIAL_BRANCH_COUNT,
             remaining_count: None,
-            is_short: false,
+            deferred_count: 0,
+            probe_backoff: ProbeBackoff::default(),
             polling_states: PollingStates::default(),
             slice_count: 0,
             first_slice_cpu_nanoseconds: 0,
@@ -138,21 +145,47 @@ impl Executor<'_> {
     }
 
     /// Gives the current thread a new slice. Its jitter keeps slices from always ending under one lock.
-    pub fn begin_slice(&mut self, preemption: Option<Preemption>) {
+    fn begin_slice(&mut self, preemption: Option<Preemption>) {
         let (thread, random) = (self.task.threads.get_current_mut(), self.task.random.next_u32());
         let branch_count = thread.slices.branch_count;
-        let count = match preemption {
-            Some(Preemption::Polling) => random % MAX_POLLING_BRANCH_COUNT + 1,
-            _ => branch_count - branch_count / 8 + random % (branch_count / 4),
-        };
-        thread.slices.remaining_count = Some(count.into());
-        thread.slices.is_short = preemption == Some(Preemption::Polling);
+        let count = branch_count - branch_count / 8 + random % (branch_count / 4);
+        thread.slices.deferred_count = count;
+        self.continue_slice();
         self.profiler.begin_slice((preemption == Some(Preemption::SliceEnd)).then_some(count));
+    }
+
+    /// Handles a count of 0. Returns `None` if the current thread runs on, since only a part of its slice has ended.
+    pub fn handle_exhausted_count(&mut self) -> Option<Stop> {
+        let thread = self.task.threads.get_current();
+        let has_slice_ended = thread.slices.deferred_count == 0;
+        self.slice_count += u64::from(has_slice_ended);
+        if thread.slices.polling_states.contains_state(&thread.context.registers) {
+            return Some(Stop::Polling);
+        }
+        if has_slice_ended {
+            return Some(self.probe_slice_end());
+        }
+        self.continue_slice();
+        None
+    }
+
+    /// Gives the current thread the next part of its slice. One that has polled gets short parts of random length,
+    /// after each of which it may be found polling again.
+    fn continue_slice(&mut self) {
+        let slices = &mut self.task.threads.get_current_mut().slices;
+        let count = match slices.polling_states.is_empty() {
+            true => slices.deferred_count,
+            false => (self.task.random.next_u32() % MAX_POLLING_BRANCH_COUNT + 1)
+                .min(slices.deferred_count),
+        };
+        slices.deferred_count -= count;
+        slices.remaining_count = Some(count.into());
     }
 
     /// Switches away from the current thread, which has used up its slice.
     pub fn end_slice(&mut self) {
         self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
+        self.task.computation.allow_lead(SLICE_COST_NANOSECONDS);
         let threads = &mut self.task.threads;
         let is_lone_tick = threads.is_tick_thread(threads.get_current_id())
             && threads.iterate_runnable_threads().nth(1).is_none();
@@ -185,6 +218,26 @@ impl Executor<'_> {
         slices.slice_count = 0;
         self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
         self.task.threads.preempt_current(Preemption::Polling);
+    }
+
+    /// Returns whether the step ends before the current thread runs, which `resumes_slice` or not.
+    pub fn should_end_between_slices(
+        &mut self,
+        resumes_slice: bool,
+        next_timer: Option<GuestTime>,
+    ) -> bool {
+        // An update does not wait for a slice.
+        if self.has_update && resumes_slice {
+            return true;
+        }
+        if self.slice_count == 0 {
+            return false;
+        }
+        let now = self.task.clock.get_time();
+        let min_distance = TIMER_DISTANCE_FACTOR * SLICE_NANOSECONDS * (self.slice_count + 1);
+        self.slice_count >= MAX_STEP_SLICE_COUNT
+            || next_timer.is_some_and(|timer| timer.0.saturating_sub(now.0) < min_distance)
+            || self.get_kernel().wakes_on_input()
     }
 
     /// Returns what the primary should log about the slices of this step, whose last segment has ended.

@@ -6,6 +6,7 @@
 
 pub mod legacy;
 mod polling;
+mod slice_probes;
 
 use std::ops::RangeInclusive;
 
@@ -17,6 +18,7 @@ use zerocopy::IntoBytes;
 use self::legacy::locks;
 use self::polling::ChangedBytes;
 pub use self::polling::PollingStates;
+pub use self::slice_probes::ProbeBackoff;
 use crate::cpu::{Context, Exit, Fault, Registers, skip_iterations, step_guest};
 use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
 

@@ -69,6 +69,17 @@ fn a_tick_measures_the_work_of_another_thread_without_further_steps() {
 }
 
 #[test]
+fn the_slices_of_a_job_for_which_the_tick_waits_share_their_steps() {
+    // The job has seven slices.
+    let guest = Guest::build_command("parallel_loop.c 1 120000000 4");
+    let runner = guest.run_to_exit(RunnerOptions::default());
+    let idle_guest = Guest::build_command("parallel_loop.c 1 0 4");
+    let idle_step = idle_guest.run_to_exit(RunnerOptions::default()).get_transcript().status.step;
+    let extra_step_count = runner.get_transcript().status.step.0 - idle_step.0;
+    assert!((4..=12).contains(&extra_step_count), "{extra_step_count} extra steps in 4 ticks");
+}
+
+#[test]
 fn a_background_thread_that_reads_the_clock_shares_the_core_with_the_tick() {
     let runner = run_measured(&Guest::build_command("timed_work.c beside monotonic 100000"));
     let (elapsed, step) = (runner.get_elapsed_time(), runner.get_transcript().status.step);

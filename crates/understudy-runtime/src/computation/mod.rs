@@ -135,6 +135,11 @@ impl Computation {
         self.lead_nanoseconds
     }
 
+    /// Lets the clock lead by `nanoseconds` more, which stand for computation.
+    pub fn allow_lead(&mut self, nanoseconds: u64) {
+        self.lead_nanoseconds += nanoseconds;
+    }
+
     /// Makes the whole lead count, for a thread that polls and so waits for the next record.
     pub fn clear_allowed_lead(&mut self) {
         self.lead_nanoseconds = 0;
@@ -297,7 +302,7 @@ impl Executor<'_> {
     pub fn plan_clock_reads(&self) -> ReadPlan {
         let (computation, thread) = (&self.task.computation, self.task.threads.get_current());
         let trapping_plan = ReadPlan { estimate_nanoseconds: 0, max_read_count: 0 };
-        if self.task.start_up.covers_reads() {
+        if self.task.start_up.covers_reads() || self.slice_count > 0 {
             return trapping_plan;
         }
         if !computation.is_enabled {
@@ -366,7 +371,8 @@ impl Executor<'_> {
         let is_too_far_ahead = computation.exceeds_max_lead(estimate);
         let cause = (computation.policy.find_cause(reads_cpu_time, is_too_far_ahead))
             .or(is_new_loop.then_some(SampleCause::NewLoop))
-            .or(loop_cause);
+            .or(loop_cause)
+            .or((self.slice_count > 0).then_some(SampleCause::SliceEnd));
         computation.policy.record_reads(1);
         self.charge_or_request_sample(estimate, cause);
         if let Some(key) = key {
@@ -386,7 +392,12 @@ impl Executor<'_> {
         let (id, key) = (thread.id, thread.read_history.record_timeout(thread.id, site.id));
         let estimate = computation.get_estimate(key);
         self.end_interval(key);
-        let cause = self.task.computation.exceeds_max_lead(estimate).then_some(SampleCause::Lead);
+        let cause = self
+            .task
+            .computation
+            .exceeds_max_lead(estimate)
+            .then_some(SampleCause::Lead)
+            .or((self.slice_count > 0).then_some(SampleCause::SliceEnd));
         self.charge_or_request_sample(estimate, cause);
         let charged = if cause.is_none() { estimate } else { 0 };
         self.profiler.end_segment(Segment {

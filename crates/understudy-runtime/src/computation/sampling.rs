@@ -40,6 +40,8 @@ pub enum SampleCause {
     CpuClock,
     /// Threads wake each other, and may compute without reading a clock.
     ThreadSwitches,
+    /// A thread has used up a time slice in the step.
+    SliceEnd,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -159,7 +161,13 @@ impl SamplePolicy {
             (SampleCause::UnpredictedLoop(site), false) => {
                 self.cheap_sites.insert(site);
             }
-            (SampleCause::NewLoop | SampleCause::Lead | SampleCause::ThreadSwitches, _) => {}
+            (
+                SampleCause::NewLoop
+                | SampleCause::Lead
+                | SampleCause::ThreadSwitches
+                | SampleCause::SliceEnd,
+                _,
+            ) => {}
         }
         was_needed
     }

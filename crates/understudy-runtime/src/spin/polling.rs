@@ -81,6 +81,10 @@ impl PollingStates {
         true
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn contains_state(&self, registers: &Registers) -> bool {
         !self.0.is_empty() && self.0.binary_search(&extend_trace_hash(0, registers)).is_ok()
     }
