@@ -15,6 +15,8 @@ SECTIONS {
     *(.[rt]*Iterator8try_fold*) *(.[rt]*8run_step*) *(.[rt]*drop_in_place*StepStatus*)
     /* Threads, timers and the switch to the guest. */
     *(.[rt]*understudy_switch*) *(.[rt]*run_current_thread*) *(.[rt]*handle_syscall*) *(.[rt]*attempt_syscall*)
+    *(.[rt]*run_until_stop*) *(.[rt]*begin_run*) *(.[rt]*finish_slices*) *(.[rt]*record_block*)
+    *(.[rt]*should_end_between_slices*) *(.[rt]*11enter_guest*)
     *(.[rt]*11computation*) *(.[rt]*get_cpu_nanoseconds*) *libc.a:syscall.o(.text*)
     *(.[rt]*finish_syscall*) *(.[rt]*begin_wait*) *(.[rt]*forward_to_kernel*)
     *(.[rt]*apply_temporary_mask*) *(.[rt]*get_deliverable_mask*) *(.[rt]*find_moved_instruction*)

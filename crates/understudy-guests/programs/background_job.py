@@ -6,19 +6,19 @@ import time
 
 
 class Entity:
-    def __init__(self, index):
+    def __init__(self, index: int) -> None:
         self.x, self.y, self.dx, self.dy = index * 7.0 % 500, index * 13.0 % 500, 1.5, -0.5
 
-    def update_position(self):
+    def update_position(self) -> None:
         self.x, self.y = (self.x + self.dx) % 500, (self.y + self.dy) % 500
 
 
-def run_job(job_seconds):
+def run_job(job_seconds: list[float]) -> None:
     start = time.monotonic()
     entities = [Entity(index) for index in range(2000)]
     cell_count = 0
     for _ in range(int(sys.argv[1])):
-        cells = {}
+        cells: dict[tuple[int, int], list[Entity]] = {}
         for entity in entities:
             entity.update_position()
             cells.setdefault((int(entity.x) // 16, int(entity.y) // 16), []).append(entity)
@@ -27,8 +27,9 @@ def run_job(job_seconds):
     job_seconds.append(time.monotonic() - start)
 
 
-def main():
-    job_seconds, longest_gap = [], 0
+def main() -> None:
+    job_seconds: list[float] = []
+    longest_gap = 0.0
     tick_time = previous_time = time.monotonic()
     threading.Thread(target=run_job, args=[job_seconds]).start()
     while not job_seconds:
