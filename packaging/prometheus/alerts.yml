@@ -26,6 +26,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach the arbiter, so a failure would pause its matches."
 
+      - alert: UnderstudyArbiterLostData
+        expr: time() - max(understudy_arbiter_data_loss_timestamp_seconds) < 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: The arbiter has lost data. Check `match list --state unverified`.
+
+      - alert: UnderstudyMatchesUnrecorded
+        expr: understudy_unrecorded_members > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "The arbiter has lost the records of matches on {{ $labels.instance }}, so they cannot fail over."
+
       - alert: UnderstudyMatchesPaused
         expr: understudy_unprotected_replicas > 0
         for: 15s

@@ -8,6 +8,8 @@ tests:
       - { series: 'up{job="understudy",instance="a"}', values: 1x60 }
       - { series: 'understudy_arbiter_reachable{instance="a"}', values: 1x60 }
       - { series: 'understudy_unprotected_replicas{instance="a"}', values: 0x60 }
+      - { series: 'understudy_arbiter_data_loss_timestamp_seconds{instance="a"}', values: 0x60 }
+      - { series: 'understudy_unrecorded_members{instance="a"}', values: 0x60 }
       - { series: 'understudy_match_ends_total{outcome="ended"}', values: 0+30x60 }
       - { series: 'understudy_reconfigurations_total{cause="migration"}', values: 0+9x60 }
       - { series: 'understudy_reconfigurations_total{cause="primary_lost"}', values: 0x55 150x4 }
@@ -50,6 +52,8 @@ tests:
       - { series: 'up{job="understudy",instance="a"}', values: 0x60 }
       - { series: 'understudy_arbiter_reachable{instance="b"}', values: 0x60 }
       - { series: 'understudy_unprotected_replicas{instance="b"}', values: 3x60 }
+      - { series: 'understudy_arbiter_data_loss_timestamp_seconds{instance="b"}', values: 0x55 3300x4 }
+      - { series: 'understudy_unrecorded_members{instance="b"}', values: 0x55 1x4 }
       - { series: 'understudy_match_ends_total{outcome="lost"}', values: 0x55 1x4 }
       - { series: 'understudy_drifts_total{kind="output"}', values: 0x55 1x4 }
       - { series: 'understudy_reconfigurations_total{cause="backup_lost"}', values: 0+1x60 }
@@ -70,4 +74,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 15 }]

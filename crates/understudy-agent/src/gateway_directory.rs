@@ -93,6 +93,10 @@ impl GatewayDirectory {
             let result = arbiter.list_records::<GatewayRecord>(ListOptions::default()).await;
             list.read_at = Some(Instant::now());
             match result {
+                // A gateway registers again only at its next renewal.
+                Ok(listing)
+                    if listing.records.is_empty()
+                        && arbiter.require_complete_records().is_err() => {}
                 Ok(listing) => {
                     let records = listing.records.into_iter();
                     list.gateways = records

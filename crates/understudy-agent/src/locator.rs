@@ -39,19 +39,17 @@ pub(crate) async fn run_locator(
         let mut reads = JoinSet::new();
         for (name, requests) in requests_by_name {
             let arbiter = arbiter.clone();
-            reads.spawn(async move { (arbiter.get_record::<MatchRecord>(&name).await, requests) });
+            reads.spawn(async move { (read_record(&arbiter, &name, &requests).await, requests) });
         }
         while let Some(read) = reads.join_next().await {
-            let Ok((result, requests)) = read else { continue };
+            let Ok((lookup, requests)) = read else { continue };
             for (request, source, known_route) in requests {
+                let answer = lookup.create_answer(request.match_id);
                 // Both replies together are shorter than the request.
-                if let Some(route) = known_route.filter(|_| result.is_err()) {
+                if let (Some(route), LocateAnswer::ArbiterUnavailable) = (known_route, &answer) {
                     let reply = encode_locate_reply(&request, &LocateAnswer::Route(route));
                     replies.send_on_path(source, &reply);
                 }
-                let answer = result.as_ref().map_or(LocateAnswer::ArbiterUnavailable, |record| {
-                    create_answer(request.match_id, record.as_ref().map(|record| &record.value))
-                });
                 replies.send_on_path(source, &encode_locate_reply(&request, &answer));
             }
             replies.flush_packets();
@@ -60,11 +58,33 @@ pub(crate) async fn run_locator(
     }
 }
 
-fn create_answer(match_id: MatchId, record: Option<&MatchRecord>) -> LocateAnswer {
-    match record.filter(|record| record.descriptor.id == match_id) {
-        Some(record) => record.into(),
-        None => {
-            LocateAnswer::Ended(ExitStatus::Aborted("the record of the match has expired".into()))
+/// What the arbiter has shown about a name. The default is nothing.
+#[derive(Default)]
+struct Lookup {
+    record: Option<MatchRecord>,
+    /// Whether any match of that name other than that of `record` was removed, and not lost with other data.
+    is_removal_proven: bool,
+}
+
+async fn read_record(arbiter: &Arbiter, name: &str, requests: &[QueuedRequest]) -> Lookup {
+    let Ok(stored) = arbiter.get_record::<MatchRecord>(name).await else {
+        return Lookup::default();
+    };
+    let record = stored.map(|stored| stored.value);
+    let match_id = record.as_ref().map(|record| record.descriptor.id);
+    let is_removal_proven = requests.iter().any(|(request, ..)| Some(request.match_id) != match_id)
+        && arbiter.is_removal_proven::<MatchRecord>(name).await.unwrap_or(false);
+    Lookup { record, is_removal_proven }
+}
+
+impl Lookup {
+    fn create_answer(&self, match_id: MatchId) -> LocateAnswer {
+        match self.record.as_ref().filter(|record| record.descriptor.id == match_id) {
+            Some(record) => record.into(),
+            None if self.is_removal_proven => LocateAnswer::Ended(ExitStatus::Aborted(
+                "the record of the match has expired".into(),
+            )),
+            None => LocateAnswer::ArbiterUnavailable,
         }
     }
 }

@@ -16,6 +16,7 @@ use understudy_protocol::records::{
 type Label = [(&'static str, &'static str); 1];
 type FloatGauge = Gauge<f64, AtomicU64>;
 type HistogramFamily = Family<Label, Histogram, fn() -> Histogram>;
+use understudy_protocol::time::WallTime;
 
 /// The upper bounds, in seconds, of the buckets of all durations.
 const DURATION_BUCKETS: [f64; 12] =
@@ -91,6 +92,10 @@ pub struct HostSample {
     pub overloads: Vec<OverloadReport>,
     /// Whether the arbiter answered a read.
     pub is_arbiter_reachable: bool,
+    /// When the latest data loss of the arbiter was detected.
+    pub arbiter_data_lost_at: Option<WallTime>,
+    /// The number of members whose record the arbiter has lost.
+    pub unrecorded_member_count: usize,
     /// The number of requests that the agent has sent to etcd.
     pub etcd_request_count: u64,
     /// The number of other hosts in the cell, with each of which the agent keeps a link and heartbeats.
@@ -120,6 +125,8 @@ pub struct Metrics {
     overload_longest_step_seconds: Family<Label, FloatGauge>,
     overload_clock_lag_ratio: Family<Label, FloatGauge>,
     arbiter_reachable: Gauge,
+    arbiter_data_loss_timestamp_seconds: Gauge,
+    unrecorded_members: Gauge,
     etcd_requests: Counter,
     partners: Gauge,
     cordoned: Gauge,
@@ -198,6 +205,8 @@ impl Default for Metrics {
             overload_longest_step_seconds: "CPU time of the longest step of the overloaded primaries, by cause",
             overload_clock_lag_ratio: "Largest share of real time that the clocks of an overloaded primary lost, by cause",
             arbiter_reachable: "Whether the arbiter answered a read during this scrape, and has no alarm NOSPACE",
+            arbiter_data_loss_timestamp_seconds: "Unix time at which the latest data loss of the arbiter was detected, or 0",
+            unrecorded_members: "Primaries and backups whose record the arbiter has lost, so that they cannot fail over",
             etcd_requests: "Requests sent to etcd, with resends and status probes",
             partners: "Other hosts in the cell of this one",
             cordoned: "Whether this host refuses new matches",
@@ -348,6 +357,9 @@ impl Metrics {
         set_gauge(&self.players, sample.player_count);
         self.set_overloads(&sample.overloads);
         set_gauge(&self.arbiter_reachable, sample.is_arbiter_reachable);
+        let lost_at = sample.arbiter_data_lost_at.map_or(0, |time| (time - WallTime(0)).as_secs());
+        set_gauge(&self.arbiter_data_loss_timestamp_seconds, lost_at);
+        set_gauge(&self.unrecorded_members, sample.unrecorded_member_count);
         self.etcd_requests.inner().fetch_max(sample.etcd_request_count, Ordering::Relaxed);
         set_gauge(&self.partners, sample.partner_count);
         set_gauge(&self.cordoned, sample.is_cordoned);

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use tokio::net::TcpListener;
-use understudy_arbiter::Arbiter;
+use understudy_arbiter::{Arbiter, ClientIdentity};
 use understudy_operator::AgentConfig;
 use understudy_operator::client::transport::Transport;
 use understudy_operator::credentials::HostCredentials;
 use understudy_operator::daemon::{TerminationSignals, notify_readiness, raise_descriptor_limit};
 use understudy_protocol::records::HostLiveness;
+use understudy_protocol::token::ClusterKey;
 
 use crate::api::ApiState;
 use crate::heap::configure_allocator;
@@ -52,9 +53,22 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
     result
 }
 
+/// Returns a client of the arbiter of the fleet that has `credentials`. Only an agent passes `host_name`.
+pub async fn connect_arbiter(
+    config: &AgentConfig,
+    credentials: &HostCredentials,
+    host_name: Option<String>,
+) -> Result<Arbiter> {
+    let key =
+        ClusterKey::from_bytes(credentials.cluster_key).derive_key("arbiter fleet identifier", &[]);
+    let fleet_id = u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes"));
+    let identity = ClientIdentity { host_name, fleet_id };
+    Ok(Arbiter::connect_with_identity(&config.arbiter, Some(identity)).await?)
+}
+
 async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let credentials = HostCredentials::load_files(&config.credentials_directory)?;
-    let arbiter = Arbiter::connect_client(&config.arbiter).await?;
+    let arbiter = connect_arbiter(config, &credentials, Some(config.name.clone())).await?;
     let is_unoccupied = wait_for_predecessor(config).await;
     let transport = Transport::new(&credentials.ca_certificate, &credentials.operator_token)?;
     let host_name = HostName::new(config.name.clone(), &arbiter, transport);

@@ -2,9 +2,10 @@
 
 use crate::ArbiterConfig;
 use crate::builtin::BuiltinClient;
+use crate::content::{CONTENT_KEY, ClientIdentity, Guard};
 use crate::error::ArbiterError;
 use crate::etcd::EtcdClient;
-use crate::request::{Batch, BatchResult, Rejection, Scan, ScanResult};
+use crate::request::{Batch, BatchResult, Rejection, Scan, ScanResult, Transaction};
 
 /// A connection to a store. Each request is resent until it is answered or its future is dropped,
 /// so the store may execute it more than once, and at any later time.
@@ -14,10 +15,17 @@ pub(crate) enum Backend {
 }
 
 impl Backend {
-    pub(crate) async fn connect_backend(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
+    pub(crate) async fn connect_backend(
+        config: &ArbiterConfig,
+        identity: Option<&ClientIdentity>,
+    ) -> Result<Self, ArbiterError> {
         Ok(match config {
             ArbiterConfig::Etcd { endpoints, key_prefix, tls } => {
-                Self::Etcd(EtcdClient::connect_client(endpoints, key_prefix, tls.as_ref()).await?)
+                let fleet_key = identity.map(ClientIdentity::format_fleet_key);
+                Self::Etcd(
+                    EtcdClient::connect_client(endpoints, key_prefix, tls.as_ref(), fleet_key)
+                        .await?,
+                )
             }
             ArbiterConfig::Builtin { socket_path } => {
                 Self::Builtin(BuiltinClient::new(socket_path.clone()))
@@ -25,17 +33,38 @@ impl Backend {
         })
     }
 
-    pub(crate) async fn execute_batch(&self, batch: Batch) -> Result<BatchResult, Rejection> {
+    /// Returns `None` if `guard` does not hold. The store has then applied no write of this transmission.
+    pub(crate) async fn execute_batch(
+        &self,
+        batch: Batch,
+        guard: Option<&Guard>,
+    ) -> Result<Option<BatchResult>, Rejection> {
         match self {
-            Self::Etcd(client) => client.execute_batch(batch).await,
-            Self::Builtin(client) => client.execute_batch(batch).await,
+            Self::Etcd(client) => client.execute_batch(batch, guard).await,
+            Self::Builtin(client) => client.execute_batch(batch, guard).await,
         }
     }
 
-    pub(crate) async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, Rejection> {
-        match self {
-            Self::Etcd(client) => client.scan_keys(scan).await,
-            Self::Builtin(client) => client.scan_keys(scan).await,
+    /// Returns `None` if `guard` does not hold.
+    pub(crate) async fn scan_keys(
+        &self,
+        scan: Scan,
+        guard: &Guard,
+    ) -> Result<Option<ScanResult>, Rejection> {
+        let result = match self {
+            Self::Etcd(client) => Some(client.scan_keys(scan).await?),
+            Self::Builtin(client) => client.scan_keys(scan, guard).await?,
+        };
+        // A scan has no conditions. A guard that has failed never holds again, so a later check serves.
+        let check =
+            Batch { transactions: vec![Transaction::create_read(CONTENT_KEY)], time_to_live: None };
+        Ok(self.execute_batch(check, Some(guard)).await?.and(result))
+    }
+
+    /// Drops the terms and revisions that this client has seen, since the store may issue them again.
+    pub(crate) fn forget_history(&self) {
+        if let Self::Etcd(client) = self {
+            client.forget_history();
         }
     }
 

@@ -11,9 +11,8 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use understudy_protocol::ids::Revision;
 
-use crate::backend::Backend;
+use crate::content::GuardedBackend;
 use crate::error::ArbiterError;
 use crate::request::{Batch, BatchResult, Outcome, Rejection, Transaction, Write};
 
@@ -22,8 +21,8 @@ use crate::request::{Batch, BatchResult, Outcome, Rejection, Transaction, Write}
 const QUEUE_CAPACITY: usize = 8192;
 
 /// etcd's default `--max-txn-ops`. It bounds the number of nested transactions plus the length of
-/// the longest condition or write list among them.
-const MAX_OPERATION_COUNT: usize = 128;
+/// the longest condition or write list among them. One is left for the write of the witness.
+const MAX_OPERATION_COUNT: usize = 128 - 1;
 
 /// The limit on the values in a batch. With the keys, a batch stays below etcd's default
 /// `--max-request-bytes` of 1.5 MiB.
@@ -36,8 +35,7 @@ const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(20);
 /// The time for which the latency of a batch applies.
 const LATENCY_LIFETIME: Duration = Duration::from_millis(200);
 
-/// The outcome of a transaction, and the revision of the store after it.
-type Reply = Result<(Outcome, Revision), ArbiterError>;
+type Reply = Result<Outcome, ArbiterError>;
 
 struct Call {
     transaction: Transaction,
@@ -55,14 +53,14 @@ enum BatchEnd {
 /// A queue of transactions.
 pub(crate) struct Batcher {
     queue: mpsc::Sender<Call>,
-    backend: Arc<Backend>,
+    backend: Arc<GuardedBackend>,
     is_idle: watch::Receiver<bool>,
     is_urgent: Arc<AtomicBool>,
 }
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
-    pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
+    pub(crate) fn start_batcher(backend: Arc<GuardedBackend>) -> Self {
         let is_urgent = Arc::new(AtomicBool::new(false));
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, is_idle) = watch::channel(true);
@@ -102,7 +100,7 @@ impl Batcher {
 }
 
 async fn dispatch_batches(
-    backend: Arc<Backend>,
+    backend: Arc<GuardedBackend>,
     is_urgent: Arc<AtomicBool>,
     mut queue: mpsc::Receiver<Call>,
     is_idle: watch::Sender<bool>,
@@ -143,14 +141,22 @@ async fn dispatch_batches(
     }
 }
 
-async fn send_batch(backend: Arc<Backend>, batch: Batch, mut calls: Vec<Call>) -> BatchEnd {
+async fn send_batch(backend: Arc<GuardedBackend>, batch: Batch, mut calls: Vec<Call>) -> BatchEnd {
     let sent_at = Instant::now();
     tokio::select! {
         biased;
         () = backend.wait_for_election() => BatchEnd::Interrupted(calls),
         () = wait_for_cancellation(&mut calls) => BatchEnd::Interrupted(Vec::new()),
-        result = backend.execute_batch(batch) => {
+        result = backend.execute_guarded_batch(&batch) => {
+            // A store that refuses writes, as etcd does under its alarm NOSPACE, still answers reads.
+            let is_read = |call: &mut Call| call.transaction.writes.is_empty();
+            let has_refused_write = result.is_err() && !calls.iter_mut().all(is_read);
+            let reads: Vec<_> = calls.extract_if(.., |call| has_refused_write && is_read(call)).collect();
             send_replies(calls, result);
+            if !reads.is_empty() {
+                let transactions = reads.iter().map(|call| call.transaction.clone()).collect();
+                return Box::pin(send_batch(backend.clone(), Batch { transactions, time_to_live: None }, reads)).await;
+            }
             BatchEnd::Answered(sent_at.elapsed())
         }
     }
@@ -207,7 +213,7 @@ fn send_replies(calls: Vec<Call>, result: Result<BatchResult, Rejection>) {
     match result {
         Ok(result) => {
             for (reply, outcome) in replies.zip(result.outcomes) {
-                let _ = reply.send(Ok((outcome, result.revision)));
+                let _ = reply.send(Ok(outcome));
             }
         }
         Err(rejection) => {

@@ -7,9 +7,10 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
 use crate::ArbiterConfig;
+use crate::content::ClientIdentity;
 use crate::error::ArbiterError;
 use crate::request::{Entry, Outcome};
-use crate::shards::{Shards, split_revision};
+use crate::shards::{CreationCondition, Shards, split_revision};
 use crate::store::{Call, Queue};
 
 /// The largest encoded record.
@@ -42,7 +43,17 @@ impl Arbiter {
     /// Validates `config` and returns a client, whose tasks run on the current tokio runtime.
     /// It succeeds while the arbiter is down; the first call reports that.
     pub async fn connect_client(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
-        Ok(Self { shards: Arc::new(Shards::connect_root(config).await?), is_advisory: false })
+        Self::connect_with_identity(config, None).await
+    }
+
+    /// Like [`Self::connect_client`]. A client without an `identity` follows a data loss that an agent has
+    /// detected, but may not detect one itself.
+    pub async fn connect_with_identity(
+        config: &ArbiterConfig,
+        identity: Option<ClientIdentity>,
+    ) -> Result<Self, ArbiterError> {
+        let shards = Arc::new(Shards::connect_root(config, identity).await?);
+        Ok(Self { shards, is_advisory: false })
     }
 
     /// Returns a clone for calls that no frozen match waits for. Its reads and compare-and-swaps have a
@@ -86,25 +97,32 @@ impl Arbiter {
         expected: Revision,
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        if !self.is_advisory {
+            let store =
+                self.shards.get_store(Call::new(Queue::Reads), split_revision(expected).0).await?;
+            store.wait_for_loss_detection().await?;
+        }
         self.write_record(name, expected, None, record).await
     }
 
-    /// Like [`Self::compare_and_swap`] for an absent `name`, but stores nothing if that name was removed
-    /// after [`Self::get_generation`] returned `generation`. Only then can the result be `None`.
+    /// Like [`Self::compare_and_swap`] for an absent `name`, but stores nothing unless `condition` holds. Only
+    /// then can the result be `None`. It fails while a running match may lack its record; see
+    /// [`Self::require_complete_records`].
     pub async fn create_record<T: StoredRecord + Clone>(
         &self,
         name: &str,
-        generation: u64,
+        condition: CreationCondition,
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
-        self.write_record(name, Revision(0), Some(generation), record).await
+        self.require_complete_records()?;
+        self.write_record(name, Revision(0), Some(condition), record).await
     }
 
-    async fn write_record<T: StoredRecord + Clone>(
+    pub(crate) async fn write_record<T: StoredRecord + Clone>(
         &self,
         name: &str,
         expected: Revision,
-        generation: Option<u64>,
+        condition: Option<CreationCondition>,
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
         let key = format_checked_key::<T>(name)?;
@@ -113,7 +131,7 @@ impl Arbiter {
         let outcome = match expected {
             Revision(0) => {
                 self.shards
-                    .create_key(call, record.get_shard_index(), &key, &value, generation)
+                    .create_key(call, record.get_shard_index(), &key, &value, condition)
                     .await?
             }
             _ => self.shards.replace_key(call, &key, expected, Some(&value)).await?,
@@ -231,7 +249,10 @@ fn encode_checked_record<T: StoredRecord>(key: &str, record: &T) -> Result<Vec<u
 }
 
 pub(crate) fn decode_entry<T: StoredRecord>(entry: &Entry) -> Result<Versioned<T>, ArbiterError> {
-    let value = T::decode_record(&entry.value)
+    let mut value = T::decode_record(&entry.value)
         .map_err(|cause| ArbiterError::InvalidRecord { key: entry.key.clone(), cause })?;
+    if entry.predates_loss {
+        value.mark_unverified();
+    }
     Ok(Versioned { value, revision: entry.revision })
 }

@@ -86,6 +86,17 @@ impl Arbiter {
         has_removal_since(&self.shards.root, Call::new(Queue::Reads), &key, generation).await
     }
 
+    /// Returns the revisions of the removed records of `name` that its log still holds.
+    pub(crate) async fn list_removed_revisions<T: StoredRecord>(
+        &self,
+        name: &str,
+    ) -> Result<Vec<Revision>, ArbiterError> {
+        let (key_hash, log_name) = locate_key(&format_checked_key::<T>(name)?);
+        let log = self.get_record::<RemovalLog>(&log_name).await?;
+        let removals = log.into_iter().flat_map(|log| log.value.removals);
+        Ok(removals.filter(|(hash, _)| *hash == key_hash).map(|(_, revision)| revision).collect())
+    }
+
     /// Returns the highest revision of shard 0 that this client has seen.
     pub fn get_observed_revision(&self) -> Revision {
         self.shards.root.get_observed_revision()

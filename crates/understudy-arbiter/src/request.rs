@@ -41,12 +41,36 @@ pub(crate) struct Transaction {
     pub(crate) writes: Vec<Write>,
 }
 
+impl Transaction {
+    pub(crate) fn create_read(key: &str) -> Self {
+        Self { key: key.to_owned(), conditions: Vec::new(), writes: Vec::new() }
+    }
+
+    pub(crate) fn create_put(key: &str, value: Vec<u8>) -> Self {
+        Self { writes: vec![Write::Put { key: key.to_owned(), value }], ..Self::create_read(key) }
+    }
+
+    /// Adds the condition that `key` has `revision`.
+    pub(crate) fn require_revision(mut self, key: String, revision: Revision) -> Self {
+        self.conditions.push(Condition::Equal { key, revision });
+        self
+    }
+}
+
 /// Independent transactions, of which no two write the same key.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub(crate) transactions: Vec<Transaction>,
     /// The lifetime of every value that the batch puts.
     pub(crate) time_to_live: Option<Duration>,
+}
+
+impl Batch {
+    /// Returns whether the batch also writes the witness of its guard. A batch of reads stays one, and a
+    /// witness must not expire.
+    pub(crate) fn writes_witness(&self) -> bool {
+        self.time_to_live.is_none() && self.transactions.iter().any(|it| !it.writes.is_empty())
+    }
 }
 
 /// A stored key.
@@ -56,6 +80,9 @@ pub(crate) struct Entry {
     #[serde(with = "serde_bytes")]
     pub(crate) value: Vec<u8>,
     pub(crate) revision: Revision,
+    /// Whether it was written before the latest data loss of its store. A backend leaves it false.
+    #[serde(skip)]
+    pub(crate) predates_loss: bool,
 }
 
 /// The result of a [`Transaction`].

@@ -3,10 +3,10 @@
 mod certificates;
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -27,6 +27,9 @@ const RECOMMENDED_FLAGS: [&str; 6] = [
     "--auto-compaction-retention=5m",
     "--quota-backend-bytes=8589934592",
 ];
+
+/// The directory that holds the data directories of all members.
+const DATA_DIRECTORY_NAME: &str = "data";
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -58,7 +61,7 @@ pub struct LocalEtcd {
     tls: Option<TlsFiles>,
     /// Sockets that are bound but do not listen. etcd can use their ports, and no `bind` to port 0 can.
     _port_reservations: Vec<TcpSocket>,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 struct LocalMember {
@@ -113,7 +116,7 @@ impl LocalEtcd {
                 .args(["--listen-client-urls", &client_url])
                 .args(["--advertise-client-urls", &client_url])
                 .arg("--data-dir")
-                .arg(directory.path().join(&name));
+                .arg(directory.path().join(DATA_DIRECTORY_NAME).join(&name));
             if let Some(files) = &tls {
                 command.arg("--client-cert-auth");
                 command.arg("--trusted-ca-file").arg(&files.ca_path);
@@ -125,8 +128,7 @@ impl LocalEtcd {
             members.push(LocalMember { client_url, peer_url, command, log_path, process: None });
         }
 
-        let mut etcd =
-            Self { members, tls, _port_reservations: port_reservations, _directory: directory };
+        let mut etcd = Self { members, tls, _port_reservations: port_reservations, directory };
         for index in 0..options.member_count {
             etcd.restart_member(index)?;
         }
@@ -139,30 +141,35 @@ impl LocalEtcd {
         self.members[index].peer_url.clone()
     }
 
-    /// Raises the alarm `NOSPACE`, as an exhausted quota does. The cluster must not use TLS.
+    /// Raises the alarm `NOSPACE`, as an exhausted quota does.
     pub fn raise_space_alarm(&self) -> io::Result<()> {
         let body = r#"{"action":"ACTIVATE","memberID":1,"alarm":"NOSPACE"}"#;
-        self.post_request("/v3/maintenance/alarm", body, "NOSPACE")
+        self.post_request("/v3/maintenance/alarm", body)
     }
 
-    /// Stores `value` under `key`, with no key prefix. The cluster must not use TLS.
+    /// Stores `value` under `key`, with no key prefix.
     pub fn put_key(&self, key: &str, value: &str) -> io::Result<()> {
         let [key, value] = [key, value].map(|text| BASE64_STANDARD.encode(text));
-        self.post_request(
-            "/v3/kv/put",
-            &format!(r#"{{"key":"{key}","value":"{value}"}}"#),
-            "revision",
-        )
+        self.post_request("/v3/kv/put", &format!(r#"{{"key":"{key}","value":"{value}"}}"#))
     }
 
-    /// Posts `body` to the JSON API of the first member, and fails unless the response has `expected_text`.
-    fn post_request(&self, path: &str, body: &str, expected_text: &str) -> io::Result<()> {
-        let address = self.members[0].client_url.trim_start_matches("http://");
-        let header = format!("POST {path} HTTP/1.0\r\nContent-Length: {}", body.len());
-        let mut stream = std::net::TcpStream::connect(address)?;
-        stream.write_all(format!("{header}\r\n\r\n{body}").as_bytes())?;
-        let response = io::read_to_string(stream)?;
-        if response.contains(expected_text) { Ok(()) } else { Err(io::Error::other(response)) }
+    /// Posts `body` to the JSON API of the first member.
+    fn post_request(&self, path: &str, body: &str) -> io::Result<()> {
+        let mut command = Command::new("curl");
+        command.args([
+            "--silent",
+            "--show-error",
+            "--fail-with-body",
+            "--noproxy",
+            "*",
+            "--data-raw",
+            body,
+        ]);
+        if let Some(files) = &self.tls {
+            command.arg("--cacert").arg(&files.ca_path).arg("--cert").arg(&files.certificate_path);
+            command.arg("--key").arg(&files.key_path);
+        }
+        run_tool(command.arg(format!("{}{path}", self.members[0].client_url)))
     }
 
     /// Returns the configuration of a client of all members.
@@ -221,6 +228,39 @@ impl LocalEtcd {
         Ok(())
     }
 
+    /// Passes `flags` to each member from its next start on.
+    pub fn add_flags(&mut self, flags: &[&str]) {
+        for member in &mut self.members {
+            member.command.args(flags);
+        }
+    }
+
+    /// Restarts all members, and copies their data to the existing directory `backup` meanwhile.
+    pub async fn back_up_data(&mut self, backup: &Path) -> io::Result<()> {
+        self.restart_cluster(|data_directory| copy_directory(data_directory, backup)).await
+    }
+
+    /// Restarts all members with the data in `backup`, or with none.
+    pub async fn replace_data(&mut self, backup: Option<&Path>) -> io::Result<()> {
+        self.restart_cluster(|data_directory| {
+            std::fs::remove_dir_all(data_directory)?;
+            backup.map_or(Ok(()), |backup| copy_directory(backup, data_directory))
+        })
+        .await
+    }
+
+    /// Calls `change_data` while no member runs, and returns once all serve again.
+    async fn restart_cluster(
+        &mut self,
+        change_data: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let member_count = self.members.len();
+        (0..member_count).try_for_each(|index| self.kill_member(index))?;
+        change_data(&self.directory.path().join(DATA_DIRECTORY_NAME))?;
+        (0..member_count).try_for_each(|index| self.restart_member(index))?;
+        self.wait_for_leader(member_count).await.map(drop)
+    }
+
     fn signal_member(&self, index: usize, signal: Signal) -> io::Result<Pid> {
         let process = self.members[index].process.as_ref();
         let process_id = process
@@ -248,6 +288,23 @@ impl LocalEtcd {
         let last_lines = last_lines.collect::<Vec<_>>().join("; ");
         let message = format!("etcd has no leader after {LEADER_TIMEOUT:?} ({last_lines})");
         Err(io::Error::new(io::ErrorKind::TimedOut, message))
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    run_tool(
+        Command::new("cp")
+            .args(["--archive", "--sparse=always", "--no-target-directory"])
+            .args([source, destination]),
+    )
+}
+
+fn run_tool(command: &mut Command) -> io::Result<()> {
+    let output = command.output()?;
+    if output.status.success() {
+        Ok(())
+    } else {
+        Err(io::Error::other(format!("{command:?} failed: {output:?}")))
     }
 }
 

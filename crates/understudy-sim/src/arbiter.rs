@@ -12,6 +12,7 @@ use understudy_protocol::ids::{AgentId, Revision};
 use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_reply};
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 
+use crate::data_loss::{DataLoss, StoredEntry};
 use crate::network::Node;
 use crate::runner::StoredRecord;
 use crate::scenario::{Defect, Scenario, Stage};
@@ -47,6 +48,7 @@ const LIVENESS_TIME_TO_LIVE: Time = 10 * SECOND;
 pub(crate) enum Call {
     ReadRecord { slot: usize },
     SwapRecord { slot: usize, expected: Revision, record: Box<MatchRecord> },
+    RestoreRecord { slot: usize, shard_revision: Revision, record: Box<MatchRecord> },
     PublishStatus,
     Probe { shard: usize },
     ProbeWrite { shard: usize },
@@ -72,7 +74,9 @@ impl Call {
 
 pub(crate) enum Answer {
     Done,
-    Record(Option<(Box<MatchRecord>, Revision)>),
+    Record(StoredEntry),
+    /// The record is absent at this revision, although it was stored.
+    RecordLost(Revision),
     Hosts(u64, Vec<Arc<HostRecord>>),
     Liveness(Vec<HostLiveness>),
 }
@@ -126,12 +130,14 @@ pub(crate) struct ArbiterClient {
     shards: Vec<ShardClient>,
     /// The slots whose status waits for its delay.
     delayed_statuses: BTreeSet<usize>,
+    /// The revision of the latest data loss that this client knows of.
+    loss_revision: Revision,
 }
 
 impl ArbiterClient {
     pub fn new(shard_count: usize) -> Self {
         let shards = (0..shard_count).map(|_| ShardClient::default()).collect();
-        Self { shards, delayed_statuses: BTreeSet::new() }
+        Self { shards, delayed_statuses: BTreeSet::new(), loss_revision: Revision(0) }
     }
 
     fn get_queue_mut(&mut self, queue: QueueId) -> &mut CallQueue {
@@ -158,7 +164,8 @@ impl ArbiterClient {
 
 pub(crate) struct Arbiter {
     revision: u64,
-    records: Vec<Option<(Box<MatchRecord>, Revision)>>,
+    pub records: Vec<StoredEntry>,
+    pub data_loss: DataLoss,
     hosts: Vec<Option<(u64, Arc<HostRecord>)>>,
     /// Each with its expiry.
     liveness: Vec<Option<(Time, HostLiveness)>>,
@@ -182,6 +189,7 @@ impl Arbiter {
         Self {
             revision: 0,
             records: vec![None; scenario.matches.len()],
+            data_loss: DataLoss::default(),
             hosts: vec![None; scenario.cluster.host_count],
             liveness: vec![None; scenario.cluster.host_count],
             shards: vec![Shard::default(); scenario.cluster.arbiter_shard_count],
@@ -192,6 +200,17 @@ impl Arbiter {
 
     pub fn get_record(&self, match_index: usize) -> Option<&MatchRecord> {
         self.records[match_index].as_ref().map(|(record, _)| &**record)
+    }
+
+    pub fn issue_revision(&mut self) -> Revision {
+        self.revision += 1;
+        Revision(self.revision)
+    }
+
+    /// Writes the record of a match again.
+    pub fn renew_revision(&mut self, match_index: usize) {
+        let revision = self.issue_revision();
+        self.records[match_index].iter_mut().for_each(|entry| entry.1 = revision);
     }
 
     pub fn register_host(&mut self, host: usize, record: Arc<HostRecord>) {
@@ -230,6 +249,9 @@ impl World {
         let (shard, kind) = match call {
             Call::SwapRecord { slot, .. } => {
                 (get_shard(self.slots[*slot].match_index), QueueKind::Claims)
+            }
+            Call::RestoreRecord { slot, .. } => {
+                (get_shard(self.slots[*slot].match_index), QueueKind::Advisory)
             }
             Call::ReadRecord { slot } => {
                 (get_shard(self.slots[*slot].match_index), QueueKind::Reads)
@@ -312,7 +334,11 @@ impl World {
         if !slots.is_empty() {
             self.call_arbiter(batch.host, [Call::ProbeWrite { shard }]);
         }
+        let loss_revision = self.get_agent(batch.host).arbiter.loss_revision;
         for (slot, _) in served {
+            let revision = self.slots[slot].replica.as_ref().map(|it| it.get_known_revision());
+            let is_stored =
+                is_stored && revision.is_none_or(|it| it == Revision(0) || it >= loss_revision);
             self.deliver_event(slot, ReplicaEvent::WriteProbed { is_stored });
         }
     }
@@ -394,6 +420,12 @@ impl World {
                 self.swap_record(*slot, *expected, record);
                 self.slots[*slot].match_index
             }
+            Call::RestoreRecord { slot, shard_revision, record } => {
+                let match_index = self.slots[*slot].match_index;
+                let result = self.restore_record(match_index, *shard_revision, record);
+                self.record_result(result);
+                match_index
+            }
             Call::Locate { request, .. } => request.match_id.0 as usize,
             Call::PublishStatus | Call::Probe { .. } | Call::ProbeWrite { .. } => {
                 return Answer::Done;
@@ -416,14 +448,20 @@ impl World {
             }
             Call::ListLiveness => return Answer::Liveness(self.arbiter.list_liveness(self.now)),
         };
-        Answer::Record(self.arbiter.records[match_index].clone())
+        match self.read_entry(match_index) {
+            None if self.arbiter.records[match_index].is_some() => {
+                Answer::RecordLost(Revision(self.arbiter.revision))
+            }
+            entry => Answer::Record(entry),
+        }
     }
 
     fn swap_record(&mut self, slot: usize, expected: Revision, record: &MatchRecord) {
         let match_index = self.slots[slot].match_index;
-        let stored = &self.arbiter.records[match_index];
-        if stored.as_ref().map_or(Revision(0), |(_, revision)| *revision) != expected
-            && !self.has_defect(Defect::UnconditionalSwap)
+        let is_created_again =
+            expected == Revision(0) && self.arbiter.records[match_index].is_some();
+        let revision = self.read_entry(match_index).map_or(Revision(0), |(_, revision)| revision);
+        if (revision != expected || is_created_again) && !self.has_defect(Defect::UnconditionalSwap)
         {
             return;
         }
@@ -438,9 +476,9 @@ impl World {
         let result = self.check_claim(match_index, record);
         self.record_result(result);
         self.log_record(match_index, record);
-        self.arbiter.revision += 1;
         self.arbiter.records[match_index] =
-            Some((Box::new(record.clone()), Revision(self.arbiter.revision)));
+            Some((Box::new(record.clone()), self.arbiter.issue_revision()));
+        self.arbiter.data_loss.add_record(match_index, record);
         self.reach_stage(slot, Stage::ClaimStored);
         if record.epoch.0 == 1 {
             for _ in 0..self.matches[match_index].plan.player_count {
@@ -474,27 +512,37 @@ impl World {
         batch_id: u64,
         reply: Option<(Time, Vec<Answer>)>,
     ) {
-        let now = self.now;
+        let (now, loss_revision) = (self.now, self.arbiter.data_loss.revision);
         let client = &mut self.get_agent_mut(host).arbiter;
         let batch = client.get_queue_mut(queue).batch.take_if(|batch| batch.id == batch_id);
         let Some(batch) = batch else { return };
         let (sent_at, answers) = reply.unzip();
         if let Some(sent_at) = sent_at {
             client.shards[queue.shard].latency_sample = (now, now - sent_at);
+            if std::mem::replace(&mut client.loss_revision, loss_revision) != loss_revision {
+                self.verify_member_records(host);
+            }
         }
         self.flush_queue(host, queue);
         let mut answers = answers.into_iter().flatten();
         for call in &batch.calls {
             match (call, answers.next()) {
-                (Call::ReadRecord { slot } | Call::SwapRecord { slot, .. }, answer) => {
+                (
+                    Call::ReadRecord { slot }
+                    | Call::SwapRecord { slot, .. }
+                    | Call::RestoreRecord { slot, .. },
+                    answer,
+                ) => {
                     self.slots[*slot].history.is_claiming &= answer.is_none();
                     let reply = match answer {
                         Some(Answer::Record(Some((record, revision)))) => {
                             ArbiterReply::Found(record, revision)
                         }
+                        Some(Answer::RecordLost(revision)) => ArbiterReply::RecordLost(revision),
                         Some(_) => ArbiterReply::Missing,
                         None => ArbiterReply::Unavailable,
                     };
+                    self.observe_lost_claim(*slot, &reply);
                     self.deliver_event(*slot, ReplicaEvent::ArbiterReply(reply));
                 }
                 (Call::ProbeWrite { .. }, answer) => {

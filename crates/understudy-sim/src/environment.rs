@@ -137,6 +137,9 @@ impl World {
         let Slot { host, match_index, .. } = self.slots[slot];
         match action {
             Action::ReadRecord => self.call_arbiter(host, [Call::ReadRecord { slot }]),
+            Action::RestoreRecord { shard_revision, record } => {
+                self.call_arbiter(host, [Call::RestoreRecord { slot, shard_revision, record }])
+            }
             Action::ProbeWrite { max_age } => self.request_write_probe(slot, max_age),
             Action::SwapRecord { expected, record } => {
                 self.slots[slot].history.is_claiming = true;

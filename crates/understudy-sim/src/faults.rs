@@ -137,7 +137,10 @@ impl World {
             | Fault::DropMessages
             | Fault::Cordon
             | Fault::Network(..) => self.excuse_matches_on_host(host),
-            Fault::GlobalNetwork(_) | Fault::ArbiterOutage | Fault::ArbiterWriteOutage => {
+            Fault::GlobalNetwork(_)
+            | Fault::ArbiterOutage
+            | Fault::ArbiterWriteOutage
+            | Fault::ArbiterDataLoss { .. } => {
                 (0..self.matches.len()).for_each(|index| self.excuse_match(index))
             }
             Fault::CrashDomain(_)
@@ -188,6 +191,9 @@ impl World {
                 Impairment::PARTITION,
                 ends_at,
             ),
+            (Fault::ArbiterDataLoss { claim_count }, _) => {
+                self.lose_arbiter_data(claim_count.into(), ends_at)
+            }
             (Fault::ArbiterWriteOutage, _) => {
                 self.arbiter.read_only_until = self.arbiter.read_only_until.max(ends_at);
             }

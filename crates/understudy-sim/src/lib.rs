@@ -4,6 +4,7 @@
 
 mod arbiter;
 mod checker;
+mod data_loss;
 mod defects;
 mod environment;
 mod faults;

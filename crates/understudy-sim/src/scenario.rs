@@ -363,6 +363,12 @@ pub enum Fault {
     ArbiterOutage,
     /// The arbiter answers reads, and no request that writes.
     ArbiterWriteOutage,
+    /// The arbiter loses the latest claims of each match. At the end of the fault, an operator restores each
+    /// record that no primary has.
+    ArbiterDataLoss {
+        /// The number of lost claims. A match with no more than that has no record afterwards.
+        claim_count: u8,
+    },
     /// The state of the match process changes once, outside the log.
     Drift,
     /// The program gets SIGSEGV in its next step, in this process only.

@@ -59,6 +59,7 @@ impl MatchScan {
     /// Returns the next batch, or `None` at the end of the range.
     pub(super) async fn read_batch(&mut self) -> ApiResult<Option<MatchBatch>> {
         let Some(page) = self.records.receive_page().await? else { return Ok(None) };
+        self.state.arbiter.require_complete_records()?;
         let next_start_after = page.last_name.filter(|_| page.has_more);
         let mut matches = Vec::with_capacity(page.records.len());
         let mut are_hosts_outdated = false;

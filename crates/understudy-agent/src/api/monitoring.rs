@@ -94,6 +94,13 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
     state.arbiter.check_added_shards().await.map_err(RequestError::from).map_err(hide_cause)?;
+    state.arbiter.require_complete_records()?;
+    if state.arbiter.find_data_loss_time().is_some()
+        && state.node.list_replicas().await.iter().any(|replica| replica.is_record_lost)
+    {
+        let message = "the arbiter has lost data, and lacks the record of a match of this host";
+        return Err(RequestError::new(ErrorCode::ArbiterUnavailable, message));
+    }
     if !must_converge {
         if state.upgrade_gate.is_open() {
             state.read_host(&state.host_name).await.map_err(hide_cause)?;
@@ -146,6 +153,8 @@ async fn encode_metrics(state: &ApiState) -> Bytes {
         is_arbiter_reachable: liveness.is_ok()
             && added_shards.is_ok()
             && !state.arbiter.has_space_alarm(),
+        arbiter_data_lost_at: state.arbiter.find_data_loss_time(),
+        unrecorded_member_count: replicas.iter().filter(|replica| replica.is_record_lost).count(),
         etcd_request_count: state.arbiter.count_etcd_requests(),
         partner_count: state.node.get_membership().count_partners(),
         is_cordoned: record.is_cordoned,

@@ -1,8 +1,9 @@
 //! Reads of match records, and the writes that no member of a match is left to make.
 
+use futures_util::future::try_join_all;
 use understudy_arbiter::Versioned;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
-use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
+use understudy_protocol::records::{MatchOutcome, MatchRecord, MatchStatus};
 use understudy_results::list_holders;
 
 use super::ApiState;
@@ -60,7 +61,10 @@ impl MatchView {
     pub(super) fn require_running(&self) -> ApiResult<()> {
         let name = &self.get_record().descriptor.name;
         let message = match self.get_state() {
-            MatchState::Starting | MatchState::Protected | MatchState::Recovering => return Ok(()),
+            MatchState::Starting
+            | MatchState::Protected
+            | MatchState::Recovering
+            | MatchState::Unverified => return Ok(()),
             MatchState::Ended => format!("match {name} has ended"),
             MatchState::Lost => format!("match {name} is lost"),
         };
@@ -78,9 +82,15 @@ impl ApiState {
         let has_expected_id = |view: &MatchView| {
             expected_id.is_none_or(|id| id == view.get_record().descriptor.id.to_string())
         };
-        self.find_match(name).await?.filter(has_expected_id).ok_or_else(|| {
-            RequestError::new(ErrorCode::NotFound, format!("match {name} does not exist"))
-        })
+        if let Some(view) = self.find_match(name).await?.filter(has_expected_id) {
+            return Ok(view);
+        }
+        let mut message = format!("match {name} does not exist");
+        if !self.arbiter.is_removal_proven::<MatchRecord>(name).await? {
+            self.arbiter.require_complete_records()?;
+            message += ", or the arbiter has lost its record and none of its hosts has restored it";
+        }
+        Err(RequestError::new(ErrorCode::NotFound, message))
     }
 
     /// Returns the current state of the match of `view`.
@@ -103,7 +113,7 @@ impl ApiState {
     pub(super) fn needs_settlement(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
         let [best_condition, _] = rank_members(record, hosts);
         match &record.end {
-            None => best_condition == AgentCondition::Replaced,
+            None => best_condition == AgentCondition::Replaced && !record.is_unverified,
             Some(end) => {
                 let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
                 let holders = holders.map(|host| &host.record.value);
@@ -121,7 +131,8 @@ impl ApiState {
         hosts: &HostTable,
     ) -> ApiResult<Option<StoredMatch>> {
         let record = &stored.record.value;
-        if !self.needs_settlement(record, hosts) {
+        // etcd refuses the write under that alarm, which must not fail the read that has caused it.
+        if !self.needs_settlement(record, hosts) || self.arbiter.has_space_alarm() {
             return Ok(Some(stored));
         }
         if record.end.is_some() {
@@ -129,6 +140,12 @@ impl ApiState {
             let is_deleted = self.expiry.has_expired(&self.arbiter, record).await?
                 && self.delete_match(&stored.record).await?;
             return Ok((!is_deleted).then_some(stored));
+        }
+        let checks = Vec::from_iter(
+            record.list_members().map(|it| self.arbiter.is_agent_replaced(&it.host)),
+        );
+        if try_join_all(checks).await?.contains(&false) {
+            return Ok(Some(stored));
         }
         let current = self.record_loss(&stored.record, hosts).await?;
         let status = stored.status.filter(|status| {
@@ -144,13 +161,12 @@ impl ApiState {
         hosts: &HostTable,
     ) -> ApiResult<Option<Versioned<MatchRecord>>> {
         let reason = describe_members(record, hosts, true);
-        let end = MatchEnd {
-            loss_reason: Some(reason.clone()),
-            ..MatchEnd::new(MatchOutcome::Lost, read_wall_time())
-        };
-        let lost = MatchRecord { epoch: record.epoch.get_next(), end: Some(end), ..record.clone() };
+        let lost = record.create_loss(reason.clone(), read_wall_time());
         let name = &record.descriptor.name;
-        let current = self.arbiter.compare_and_swap(name, *revision, &lost).await?;
+        let current = match record.is_unverified {
+            true => self.arbiter.resolve_unverified_record(*revision, &lost).await?,
+            false => self.arbiter.compare_and_swap(name, *revision, &lost).await?,
+        };
         if current.as_ref().is_some_and(|current| current.value == lost) {
             tracing::error!(name, id = %record.descriptor.id, reason, "both members of the match are gone");
             self.metrics.record_match_end(&MatchOutcome::Lost);

@@ -64,7 +64,7 @@ async fn count_unrecorded_losses(state: &Arc<ApiState>) {
     }
 }
 
-/// Finds the matches that a restore of shard 0 has hidden. A restart of all agents follows each restore.
+/// Finds the matches that a restore of shard 0 has hidden. No running agent may have noticed it.
 pub async fn restore_match_pointers(state: Arc<ApiState>) {
     let arbiter = state.arbiter.create_advisory_client();
     let restore_pointers = async || {

@@ -56,6 +56,9 @@ impl FailureTimes {
             Some(MatchEnd { outcome: MatchOutcome::Ended(status), .. }) => status.to_string(),
             Some(MatchEnd { loss_reason: Some(reason), .. }) => reason.clone(),
             Some(_) => describe_members(record, hosts, true),
+            None if record.is_unverified => {
+                "the arbiter has lost data, and no primary has confirmed this record since".into()
+            }
             None if derive_state(record, hosts) == MatchState::Protected => return None,
             None => describe_members(record, hosts, false),
         };

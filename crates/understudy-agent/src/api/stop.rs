@@ -138,6 +138,9 @@ async fn abort_match(
     let deadline = Instant::now() + ABORT_TIMEOUT;
     while view.get_record().end.is_none() {
         let cause = match abort_members(state, &view, frozen_timeout).await {
+            Ok(true) if view.get_record().is_unverified => {
+                "the arbiter has lost data; run `understudy cluster accept-records`".into()
+            }
             Ok(true) => "its members have not reached the arbiter".into(),
             Ok(false) if confirm_loss(state, &view).await? => {
                 state.record_loss(&view.stored.record, &view.hosts).await?;

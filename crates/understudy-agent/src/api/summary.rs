@@ -20,6 +20,7 @@ pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchStat
     match (record.end.as_ref().map(|end| &end.outcome), rank_members(record, hosts)) {
         (Some(MatchOutcome::Ended(_)), _) => MatchState::Ended,
         (Some(MatchOutcome::Lost), _) => MatchState::Lost,
+        (None, _) if record.is_unverified => MatchState::Unverified,
         (None, [_, AgentCondition::Live]) => MatchState::Protected,
         (None, [AgentCondition::Live | AgentCondition::Silent, _]) => MatchState::Recovering,
         (None, _) => MatchState::Lost,
@@ -53,8 +54,7 @@ pub(super) fn summarize_match(
     hosts: &HostTable,
 ) -> MatchInfo {
     let state = summarize_state(record, status, hosts);
-    let is_running =
-        matches!(state, MatchState::Starting | MatchState::Protected | MatchState::Recovering);
+    let is_running = !matches!(state, MatchState::Ended | MatchState::Lost);
     let get_host_name = |member: &Member| {
         let may_exist = hosts.get_condition(&member.host) <= AgentCondition::Silent;
         (is_running && may_exist).then(|| member.host.name.clone())

@@ -57,6 +57,7 @@ impl ApiState {
                 *largest_bytes = record.descriptor.memory_request_bytes.max(*largest_bytes);
             }
         }
+        self.arbiter.require_complete_records()?;
         Ok(pairs)
     }
 }

@@ -246,6 +246,11 @@ impl Membership {
         self.work.shared.registration_lost.notified().await;
     }
 
+    /// Writes the host record again in the background, unless another agent has taken the name.
+    pub(crate) fn renew_registration(&self) {
+        self.work.shared.record_changed.notify_one();
+    }
+
     /// Returns whether another agent has taken the name of this one, which then writes no record.
     pub fn is_displaced(&self) -> bool {
         self.work.shared.is_displaced.load(Ordering::Relaxed)

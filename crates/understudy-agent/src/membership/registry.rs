@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
+use understudy_arbiter::{Arbiter, ArbiterError, ListOptions, Versioned};
 use understudy_core::placement::LIVENESS_RENEWAL_INTERVAL;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{HostLiveness, HostRecord};
@@ -109,13 +109,24 @@ pub(super) async fn register_host(shared: &Shared, arbiter: &Arbiter) -> Result<
 /// Writes the host record, unless the stored one belongs to another agent.
 async fn update_host_record(shared: &Shared, arbiter: &Arbiter) -> Result<(), ArbiterError> {
     let identity = shared.lock_detector().get_local_record().identity.clone();
-    match arbiter.get_record::<HostRecord>(&identity.name).await? {
-        Some(stored) if stored.value.identity.agent != identity.agent => {
-            check_local_record(shared, Some(&stored.value));
+    match read_host_record(arbiter, &identity.name).await? {
+        Some(stored) if stored.identity.agent != identity.agent => {
+            check_local_record(shared, Some(&stored));
             Ok(())
         }
         _ => put_host_record(shared, arbiter).await,
     }
+}
+
+/// Ignores a record from before a data loss, which may be that of an earlier agent of the host.
+async fn read_host_record(
+    arbiter: &Arbiter,
+    name: &str,
+) -> Result<Option<HostRecord>, ArbiterError> {
+    let stored = arbiter.get_record::<HostRecord>(name).await?;
+    Ok(stored
+        .filter(|stored| !arbiter.predates_data_loss(stored.revision))
+        .map(|stored| stored.value))
 }
 
 pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
@@ -134,8 +145,7 @@ pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
             // An operator can remove a host only while it has no liveness record.
             if read_host_time() - renewed_at >= LIVENESS_TIME_TO_LIVE {
                 let name = shared.lock_detector().get_local_record().identity.name.clone();
-                let stored = arbiter.get_record::<HostRecord>(&name).await?;
-                check_local_record(&shared, stored.as_ref().map(|stored| &stored.value));
+                check_local_record(&shared, read_host_record(&arbiter, &name).await?.as_ref());
                 // The same holds for stopping its matches without it.
                 shared.registration_lost.notify_one();
             }
@@ -162,7 +172,7 @@ fn check_local_record(shared: &Shared, stored: Option<&HostRecord>) {
             );
         }
         None => {
-            tracing::warn!(name = identity.name, "this host was removed; registering it again");
+            tracing::warn!(name = identity.name, "this host has no record; registering it again");
             shared.record_changed.notify_one();
         }
     }
@@ -184,11 +194,12 @@ pub(super) struct HostListFollower {
     shared: Arc<Shared>,
     arbiter: Arbiter,
     listed_revision: Option<Revision>,
+    has_joined: bool,
 }
 
 impl HostListFollower {
     pub(super) fn new(shared: Arc<Shared>, arbiter: Arbiter) -> Self {
-        Self { shared, arbiter, listed_revision: None }
+        Self { shared, arbiter, listed_revision: None, has_joined: false }
     }
 
     /// Registers this host and reads the others. Of two hosts that join at once, at least one reads
@@ -198,6 +209,7 @@ impl HostListFollower {
         while backoff.needs_retry(register_host(&self.shared, &self.arbiter).await).await? {}
         while backoff.needs_retry(self.read_host_records().await).await? {}
         while backoff.needs_retry(self.read_liveness_records().await).await? {}
+        self.has_joined = true;
         Ok(())
     }
 
@@ -231,8 +243,17 @@ impl HostListFollower {
     async fn read_host_records(&mut self) -> Result<(), ArbiterError> {
         let options = ListOptions { changed_since: self.listed_revision, ..ListOptions::default() };
         let list = self.arbiter.list_records::<HostRecord>(options).await?;
-        let records: Vec<_> =
-            list.records.into_iter().map(|(_, record)| Arc::new(record.value)).collect();
+        if self.should_keep_hosts() {
+            return Ok(());
+        }
+        let is_current =
+            |(_, record): &(_, Versioned<_>)| !self.arbiter.predates_data_loss(record.revision);
+        let records: Vec<_> = list
+            .records
+            .into_iter()
+            .filter(is_current)
+            .map(|(_, record)| Arc::new(record.value))
+            .collect();
         if self.listed_revision.replace(list.revision).is_some() {
             self.shared.lock_placement().update_hosts(read_host_time(), records);
         } else {
@@ -249,8 +270,15 @@ impl HostListFollower {
     async fn read_liveness_records(&self) -> Result<(), ArbiterError> {
         self.shared.primary_choice_count.store(0, Ordering::Relaxed);
         let list = self.arbiter.list_records::<HostLiveness>(ListOptions::default()).await?;
-        let records = list.records.iter().map(|(_, record)| &record.value);
-        self.shared.lock_placement().replace_liveness(read_host_time(), records);
+        if !self.should_keep_hosts() {
+            let records = list.records.iter().map(|(_, record)| &record.value);
+            self.shared.lock_placement().replace_liveness(read_host_time(), records);
+        }
         Ok(())
+    }
+
+    /// Returns whether the hosts that this agent knows are more complete than the records after a data loss.
+    fn should_keep_hosts(&self) -> bool {
+        self.has_joined && self.arbiter.require_complete_records().is_err()
     }
 }

@@ -1,6 +1,7 @@
 //! The data plane of one host, and the operations that the operator API performs on it.
 
 mod commands;
+mod data_loss;
 mod drain_report;
 mod errors;
 mod eviction;
@@ -18,9 +19,7 @@ use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::overload::OverloadReport;
 use understudy_protocol::program::ProgramSpec;
-use understudy_protocol::records::{
-    HostIdentity, HostRecord, MatchDescriptor, MatchRecord, MatchStatus,
-};
+use understudy_protocol::records::{HostIdentity, MatchDescriptor, MatchRecord, MatchStatus};
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::token::generate_random_bytes;
 
@@ -69,6 +68,8 @@ pub struct ReplicaSummary {
     pub epoch: Epoch,
     /// Whether it is a member that has not decided to replace the other.
     pub is_protected: bool,
+    /// Whether it is a member whose record the arbiter has lost, so that its match cannot fail over.
+    pub is_record_lost: bool,
     /// Whether it is a primary with a staged spare.
     pub is_staged: bool,
     /// Whether it is the primary of a match whose start has not completed.
@@ -103,6 +104,7 @@ fn summarize_slot(slot: &SlotView<'_>) -> ReplicaSummary {
         },
         epoch: replica.get_epoch(),
         is_protected: replica.is_protected(),
+        is_record_lost: replica.is_record_lost() && replica.get_role() != Role::Spare,
         is_staged: status.as_ref().is_some_and(|status| status.spare_host.is_some()),
         is_starting: slot.is_starting,
         step: replica.get_executed_step(),
@@ -238,19 +240,21 @@ impl Node {
             self.host.membership.wait_for_lost_registration().await;
             for delay in [Duration::ZERO, LOSS_RECORDING_DELAY] {
                 tokio::time::sleep(delay).await;
-                let identify_primary = |SlotView { replica, .. }: &SlotView<'_>| {
-                    (replica.get_role() == Role::Primary)
-                        .then(|| (replica.get_descriptor().id, replica.get_id()))
-                };
-                let primaries = collect_from_replicas(&self.host.mailboxes, identify_primary).await;
-                for (match_id, replica) in primaries.into_iter().flatten() {
-                    self.host
-                        .get_mailbox(match_id)
-                        .send_command(Command::Event(replica, ReplicaEvent::VerifyRecord))
-                        .await;
-                    tokio::time::sleep(VERIFICATION_INTERVAL).await;
-                }
+                self.verify_records(|role| role == Role::Primary, VERIFICATION_INTERVAL).await;
             }
+        }
+    }
+
+    /// Makes each replica whose role `is_selected` read its record, one every `interval`.
+    async fn verify_records(&self, is_selected: fn(Role) -> bool, interval: Duration) {
+        let identify_replica = move |SlotView { replica, .. }: &SlotView<'_>| {
+            is_selected(replica.get_role()).then(|| (replica.get_descriptor().id, replica.get_id()))
+        };
+        let replicas = collect_from_replicas(&self.host.mailboxes, identify_replica).await;
+        for (match_id, replica) in replicas.into_iter().flatten() {
+            let command = Command::Event(replica, ReplicaEvent::VerifyRecord);
+            self.host.get_mailbox(match_id).send_command(command).await;
+            tokio::time::sleep(interval).await;
         }
     }
 
@@ -265,10 +269,8 @@ impl Node {
         loop {
             tokio::time::sleep(PEER_CHECK_INTERVAL).await;
             let peers = collect_from_replicas(&self.host.mailboxes, find_peer).await;
-            for (id, HostIdentity { agent, name, .. }) in peers.into_iter().flatten() {
-                if let Ok(stored) = arbiter.get_record::<HostRecord>(&name).await
-                    && stored.is_none_or(|stored| stored.value.identity.agent != agent)
-                {
+            for (id, peer @ HostIdentity { agent, .. }) in peers.into_iter().flatten() {
+                if arbiter.is_agent_replaced(&peer).await.unwrap_or(false) {
                     let visit = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
                         let failed_slots = slots.filter(|slot| slot.replica.has_process_failed());
                         failed_slots.for_each(|slot| slot.replica.record_agent_removal(agent))
@@ -293,6 +295,7 @@ impl Node {
             role: ReplicaRole::Spare,
             epoch: spare.epoch,
             is_protected: false,
+            is_record_lost: false,
             is_staged: false,
             is_starting: false,
             step: Step(0),

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
+use understudy_arbiter::CreationCondition;
 use understudy_core::replica::{Action, ReplicaEvent, TransferProgress, TransferRequest};
 use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
+use super::arbitration::KnownRecord;
 use super::mailbox::Command;
 use super::slot::{Slot, TransferTask};
 use crate::host::Host;
@@ -52,24 +54,37 @@ impl Slot {
             ReturnPath { host: host.clone(), match_id, replica: self.replica.get_id() };
         match action {
             Action::ReadRecord => {
-                let descriptor = descriptor.clone();
-                return_path
-                    .spawn_operation(async move { host.read_match_record(&descriptor).await });
+                let known = KnownRecord::from(&*self.replica);
+                return_path.spawn_operation(async move { host.read_match_record(&known).await });
+            }
+            Action::RestoreRecord { shard_revision, record } => {
+                let known = KnownRecord::from(&*self.replica);
+                return_path.spawn_operation(async move {
+                    host.restore_match_record(&known, shard_revision, &record).await
+                });
             }
             Action::ProbeWrite { max_age } => {
-                let shard_index = descriptor.arbiter_shard;
+                let (shard_index, revision) =
+                    (descriptor.arbiter_shard, self.replica.get_known_revision());
                 return_path.spawn_operation(async move {
-                    let is_stored = host.arbiter.probe_write(shard_index, max_age).await;
-                    ReplicaEvent::WriteProbed { is_stored }
+                    host.probe_write(shard_index, revision, max_age).await
                 });
             }
             Action::SwapRecord { expected, record } => {
-                let start_reply = self.start_reply.as_ref().filter(|_| epoch == Epoch(0));
-                let name_generation = start_reply.map(|reply| reply.name_generation);
+                let start_reply = self.start_reply.as_mut().filter(|_| epoch == Epoch(0));
+                let condition = start_reply.map(|reply| CreationCondition {
+                    generation: reply.name_generation,
+                    shard_revision: *reply.shard_revision.get_or_insert_with(|| {
+                        host.arbiter.get_shard_revision(descriptor.arbiter_shard)
+                    }),
+                });
+                let known = KnownRecord::from(&*self.replica);
                 return_path.host.clone().claims.send_claim(async move {
-                    let event = match name_generation {
-                        Some(generation) => host.create_match_record(generation, &record).await,
-                        None => host.swap_match_record(expected, &record).await,
+                    let event = match condition {
+                        Some(condition) => {
+                            host.create_match_record(&known, condition, &record).await
+                        }
+                        None => host.swap_match_record(&known, expected, &record).await,
                     };
                     return_path.send_event(event).await
                 });

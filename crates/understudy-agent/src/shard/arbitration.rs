@@ -2,14 +2,28 @@
 
 use std::time::Duration;
 
-use understudy_arbiter::{ArbiterError, Versioned};
-use understudy_core::replica::{ArbiterReply, ReplicaEvent};
-use understudy_protocol::ids::Revision;
+use understudy_arbiter::{ArbiterError, CreationCondition, Versioned};
+use understudy_core::replica::{ArbiterReply, Replica, ReplicaEvent};
+use understudy_protocol::ids::{Epoch, Revision};
 use understudy_protocol::records::{MatchDescriptor, MatchRecord};
 
 use crate::host::Host;
 
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a replica knows of its record when it sends a request.
+pub(super) struct KnownRecord {
+    descriptor: MatchDescriptor,
+    epoch: Epoch,
+    revision: Revision,
+}
+
+impl From<&Replica> for KnownRecord {
+    fn from(replica: &Replica) -> Self {
+        let descriptor = replica.get_descriptor().clone();
+        Self { descriptor, epoch: replica.get_epoch(), revision: replica.get_known_revision() }
+    }
+}
 
 impl Host {
     /// Returns whether the arbiter of the match has answered this host, with a quorum, within
@@ -19,27 +33,45 @@ impl Host {
     }
 
     /// Reads the record of the match.
-    pub(super) async fn read_match_record(&self, descriptor: &MatchDescriptor) -> ReplicaEvent {
-        let MatchDescriptor { name, arbiter_shard, .. } = descriptor;
-        convert_result(name, self.arbiter.get_record_from_shard(*arbiter_shard, name).await)
+    pub(super) async fn read_match_record(&self, known: &KnownRecord) -> ReplicaEvent {
+        let MatchDescriptor { name, arbiter_shard, .. } = &known.descriptor;
+        self.convert_result(known, self.arbiter.get_record_from_shard(*arbiter_shard, name).await)
+            .await
     }
 
-    /// Stores the first `record` of a match, unless its name is taken or was removed after `generation`.
+    /// Tests that the arbiter can store a claim on the record with `known_revision`.
+    pub(super) async fn probe_write(
+        &self,
+        shard_index: u8,
+        known_revision: Revision,
+        max_age: Duration,
+    ) -> ReplicaEvent {
+        let is_stored = self.arbiter.probe_write(shard_index, max_age).await
+            && (known_revision == Revision(0) || self.arbiter.is_current_revision(known_revision));
+        ReplicaEvent::WriteProbed { is_stored }
+    }
+
+    /// Stores the first `record` of a match, unless its name is taken or `condition` fails.
     pub(super) async fn create_match_record(
         &self,
-        generation: u64,
+        known: &KnownRecord,
+        condition: CreationCondition,
         record: &MatchRecord,
     ) -> ReplicaEvent {
-        let name = &record.descriptor.name;
-        match self.arbiter.create_record(name, generation, record).await {
+        match self.arbiter.create_record(&record.descriptor.name, condition, record).await {
+            Ok(None) if !self.arbiter.is_current_revision(condition.shard_revision) => {
+                let revision = self.arbiter.get_shard_revision(record.descriptor.arbiter_shard);
+                ReplicaEvent::ArbiterReply(ArbiterReply::RecordLost(revision))
+            }
             Ok(None) => ReplicaEvent::ArbiterReply(ArbiterReply::NameRemoved),
-            result => convert_result(name, result),
+            result => self.convert_result(known, result).await,
         }
     }
 
     /// Stores `record` if the stored record of its match has the revision `expected`.
     pub(super) async fn swap_match_record(
         &self,
+        known: &KnownRecord,
         expected: Revision,
         record: &MatchRecord,
     ) -> ReplicaEvent {
@@ -49,20 +81,48 @@ impl Host {
             let _ =
                 tokio::time::timeout(FINAL_WRITE_TIMEOUT, self.results.wait_for_disk(*id)).await;
         }
-        convert_result(name, self.arbiter.compare_and_swap(name, expected, record).await)
+        self.convert_result(known, self.arbiter.compare_and_swap(name, expected, record).await)
+            .await
     }
-}
 
-fn convert_result(
-    name: &str,
-    result: Result<Option<Versioned<MatchRecord>>, ArbiterError>,
-) -> ReplicaEvent {
-    ReplicaEvent::ArbiterReply(match result {
-        Ok(Some(stored)) => ArbiterReply::Found(Box::new(stored.value), stored.revision),
-        Ok(None) => ArbiterReply::Missing,
-        Err(error) => {
-            tracing::warn!(name, %error, "arbiter request failed");
+    /// Stores `record` again, unless the arbiter has lost data after `shard_revision`.
+    pub(super) async fn restore_match_record(
+        &self,
+        known: &KnownRecord,
+        shard_revision: Revision,
+        record: &MatchRecord,
+    ) -> ReplicaEvent {
+        let arbiter = self.arbiter.create_advisory_client();
+        self.convert_result(
+            known,
+            arbiter.restore_match_record(shard_revision, known.revision, record).await,
+        )
+        .await
+    }
+
+    async fn convert_result(
+        &self,
+        known: &KnownRecord,
+        result: Result<Option<Versioned<MatchRecord>>, ArbiterError>,
+    ) -> ReplicaEvent {
+        let KnownRecord { descriptor, epoch, revision } = known;
+        let reply = async {
+            let stored = result?;
+            if *epoch > Epoch(0)
+                && stored.as_ref().is_none_or(|stored| stored.value.descriptor.id != descriptor.id)
+                && !self.arbiter.is_match_removed(descriptor, *revision).await?
+            {
+                return Ok(ArbiterReply::RecordLost(
+                    self.arbiter.get_shard_revision(descriptor.arbiter_shard),
+                ));
+            }
+            Ok(stored.map_or(ArbiterReply::Missing, |it| {
+                ArbiterReply::Found(Box::new(it.value), it.revision)
+            }))
+        };
+        ReplicaEvent::ArbiterReply(reply.await.unwrap_or_else(|error: ArbiterError| {
+            tracing::warn!(name = descriptor.name, %error, "arbiter request failed");
             ArbiterReply::Unavailable
-        }
-    })
+        }))
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use understudy_core::replica::{Replica, ReplicaEvent, StartFailure};
-use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::ids::{MatchId, ReplicaId, Revision};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
 use super::slot_view::SlotView;
@@ -24,6 +24,9 @@ pub(super) type StartResult = Result<(MatchRecord, MatchStatus), StartFailure>;
 pub(crate) struct StartReply {
     /// The generation of the name when the request was made. It conditions the first claim.
     pub name_generation: u64,
+    /// The revision of the arbiter shard when that claim was first sent. After a data loss it is not sent again,
+    /// since the backup may have taken over in between.
+    pub shard_revision: Option<Revision>,
     pub sender: oneshot::Sender<StartResult>,
 }
 
@@ -74,7 +77,7 @@ impl Mailbox {
         name_generation: u64,
     ) -> Option<StartResult> {
         let (sender, result) = oneshot::channel();
-        let start_reply = Some(StartReply { name_generation, sender });
+        let start_reply = Some(StartReply { name_generation, shard_revision: None, sender });
         self.send_command(Command::AddReplica { replica, hosted: Box::new(hosted), start_reply })
             .await;
         result.await.ok()

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tokio::task::JoinSet;
-use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, ListOptions, serve_builtin};
+use understudy_arbiter::{
+    Arbiter, ArbiterConfig, ArbiterError, ClientIdentity, ListOptions, serve_builtin,
+};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId, Revision};
 use understudy_protocol::program::{Port, Transport};
@@ -136,13 +138,19 @@ async fn run_claims(clients: &[Arbiter], claim_count: usize, concurrency: usize)
     started_at.elapsed()
 }
 
+/// Returns a client with a witness, as that of an agent has.
+async fn connect_agent(config: &ArbiterConfig, index: usize) -> Result<Arbiter, ArbiterError> {
+    let identity = ClientIdentity { host_name: Some(format!("host-{index}")), fleet_id: 1 };
+    Arbiter::connect_with_identity(config, Some(identity)).await
+}
+
 async fn connect_clients(
     config: &ArbiterConfig,
     count: usize,
 ) -> Result<Vec<Arbiter>, ArbiterError> {
     let mut clients = Vec::new();
-    for _ in 0..count {
-        clients.push(Arbiter::connect_client(config).await?);
+    for index in 0..count {
+        clients.push(connect_agent(config, index).await?);
     }
     Ok(clients)
 }

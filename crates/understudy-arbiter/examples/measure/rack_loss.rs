@@ -96,7 +96,7 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
     let mut clients = Vec::new();
     let mut background_tasks = JoinSet::new();
     for index in 0..arguments.client_count {
-        let arbiter = Arbiter::connect_client(&config).await?;
+        let arbiter = crate::connect_agent(&config, index).await?;
         let record = create_host_record(index);
         retry_call(|| arbiter.put_record(&record.identity.name, &record)).await;
         background_tasks.spawn(arbiter.clone().monitor_shards());

@@ -206,7 +206,8 @@ fn read_store_revision(connection: &Connection) -> rusqlite::Result<Revision> {
 }
 
 fn read_entry(row: &Row) -> rusqlite::Result<Entry> {
-    Ok(Entry { key: row.get(0)?, value: row.get(1)?, revision: read_revision_column(row, 2)? })
+    let revision = read_revision_column(row, 2)?;
+    Ok(Entry { key: row.get(0)?, value: row.get(1)?, revision, predates_loss: false })
 }
 
 fn read_revision_column(row: &Row, index: usize) -> rusqlite::Result<Revision> {

@@ -15,6 +15,7 @@ use understudy_protocol::records::{MatchRecord, StoredRecord};
 
 use super::database::Database;
 use super::wire::{Connection, Request, Response, SocketAlias, receive_message, send_message};
+use crate::content::WITNESS_KEY_PREFIX;
 use crate::request::Write;
 use crate::store::PROBE_KEY;
 
@@ -119,13 +120,17 @@ fn execute_jobs(mut database: Database, mut jobs: mpsc::Receiver<Job>) {
 
 /// Returns whether `request` only replaces the members of running matches. It then needs no fsync: all
 /// replicas are on this machine, so none outlives a write that a crash of the machine loses. The same
-/// holds for the write probe that precedes a claim.
+/// holds for the write probe that precedes a claim, and for the witness of an agent.
 fn changes_only_members(request: &Request) -> bool {
     let is_claim = |write: &Write| {
         matches!(write, Write::Put { key, value } if key.starts_with(MatchRecord::KEY_PREFIX)
             && MatchRecord::decode_record(value).is_ok_and(|it| it.epoch > Epoch(1) && it.end.is_none()))
     };
-    let is_volatile = |write: &Write| is_claim(write) || write.get_key() == PROBE_KEY;
+    let is_volatile = |write: &Write| {
+        is_claim(write)
+            || write.get_key() == PROBE_KEY
+            || write.get_key().starts_with(WITNESS_KEY_PREFIX)
+    };
     matches!(request, Request::Batch(batch)
         if batch.transactions.iter().flat_map(|it| &it.writes).all(is_volatile))
 }
@@ -172,6 +177,7 @@ mod tests {
             ("matches/b", Some(&end[..]), false),
             ("matches/b", None, false),
             (PROBE_KEY, Some(&[]), true),
+            ("witnesses/b", Some(&[]), true),
             ("hosts/b", Some(RECORD), false),
         ];
         for (key, value, expected) in cases {

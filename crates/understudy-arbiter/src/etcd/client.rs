@@ -9,11 +9,13 @@ use super::cluster::{Cluster, Target};
 use super::expiry::{Expiry, RenewalHistory};
 use super::member::create_members;
 use super::messages::{
-    COMPARE_RESULT_EQUAL, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD, Compare, DeleteRangeRequest,
-    KeyValue, LeaseGrantRequest, LeaseKeepAliveRequest, Operation, PutRequest, RangeRequest,
-    RequestOp, ResponseOp, TxnRequest,
+    COMPARE_RESULT_EQUAL, COMPARE_RESULT_GREATER, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD,
+    COMPARE_TARGET_VALUE, Compare, DeleteRangeRequest, KeyValue, LeaseGrantRequest,
+    LeaseKeepAliveRequest, Operand, Operation, PutRequest, RangeRequest, RequestOp, ResponseOp,
+    TxnRequest,
 };
 use crate::TlsFiles;
+use crate::content::{CONTENT_KEY, Guard};
 use crate::error::ArbiterError;
 use crate::request::{
     Batch, BatchResult, Condition, Entry, Outcome, Rejection, Scan, ScanResult, Selection,
@@ -44,6 +46,7 @@ impl EtcdClient {
         endpoints: &[String],
         key_prefix: &str,
         tls: Option<&TlsFiles>,
+        fleet_key: Option<String>,
     ) -> Result<Self, ArbiterError> {
         if key_prefix.len() > MAX_KEY_PREFIX_BYTES {
             return Err(ArbiterError::InvalidConfig(format!(
@@ -52,7 +55,9 @@ impl EtcdClient {
             )));
         }
         let check_key = format!("{key_prefix}probe").into_bytes();
-        let cluster = Cluster::start_probes(create_members(endpoints, tls).await?, check_key);
+        let fleet_key = fleet_key.map(|key| format!("{key_prefix}{key}").into_bytes());
+        let cluster =
+            Cluster::start_probes(create_members(endpoints, tls).await?, check_key, fleet_key);
         Ok(Self {
             cluster,
             key_prefix: key_prefix.to_owned(),
@@ -77,18 +82,38 @@ impl EtcdClient {
         self.cluster.wait_for_election().await;
     }
 
-    pub(crate) async fn execute_batch(&self, batch: Batch) -> Result<BatchResult, Rejection> {
+    pub(crate) fn forget_history(&self) {
+        *self.renewals.lock().unwrap() = RenewalHistory::default();
+        self.cluster.forget_terms();
+    }
+
+    pub(crate) async fn execute_batch(
+        &self,
+        batch: Batch,
+        guard: Option<&Guard>,
+    ) -> Result<Option<BatchResult>, Rejection> {
         let lease = match batch.time_to_live {
             Some(time_to_live) => self.renew_lease(time_to_live).await?,
             None => NO_LEASE,
         };
         let expiry = self.renewals.lock().unwrap().get_expiry();
-        let transactions = batch.transactions.iter();
-        let success = transactions.map(|transaction| self.encode_transaction(transaction, lease));
-        let request = TxnRequest { success: success.collect(), ..Default::default() };
-        let response = self.cluster.send_hedged(Target::Leader, request).await?;
+        let witness_key =
+            guard.and_then(|it| it.witness_key.as_ref()).filter(|_| batch.writes_witness());
+        let witness_write = witness_key.map(|key| Transaction::create_put(key, Vec::new()));
+        let create_request = || {
+            let transactions = batch.transactions.iter().chain(&witness_write);
+            self.encode_request(guard, transactions.map(|it| self.encode_transaction(it, lease)))
+        };
+        let mut response = self.cluster.send_hedged(Target::Leader, create_request).await?;
         self.cluster.record_term(response.header.raft_term);
+        if !response.succeeded {
+            return Ok(None);
+        }
         let revision = Revision(response.header.revision as u64);
+        if let Some(guard) = guard.filter(|_| witness_write.is_some()) {
+            guard.record_witness_write(revision);
+            response.responses.pop();
+        }
         let decode_outcome = |response| self.decode_outcome(response, revision, expiry);
         let outcomes: Vec<_> = response.responses.into_iter().filter_map(decode_outcome).collect();
         if outcomes.len() != batch.transactions.len() {
@@ -103,7 +128,7 @@ impl EtcdClient {
         {
             self.renewals.lock().unwrap().record_renewal(Instant::now(), revision, time_to_live);
         }
-        Ok(BatchResult { outcomes, revision })
+        Ok(Some(BatchResult { outcomes, revision }))
     }
 
     pub(crate) async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, Rejection> {
@@ -123,7 +148,7 @@ impl EtcdClient {
             }
         }
         let expiry = self.renewals.lock().unwrap().get_expiry();
-        let mut response = self.cluster.send_hedged(Target::Follower, request).await?;
+        let mut response = self.cluster.send_hedged(Target::Follower, || request.clone()).await?;
         // The next page starts after the last entry of this one.
         let last_entry = response.kvs.pop_if(|_| response.more);
         let revision = Revision(response.header.revision as u64);
@@ -145,15 +170,39 @@ impl EtcdClient {
         if let Some(Lease { id, .. }) =
             current.filter(|lease| lease.requested_seconds == requested_seconds)
         {
-            let renewal = self.cluster.send_hedged(Target::Leader, LeaseKeepAliveRequest { id });
+            let renewal = self.cluster.send_hedged(Target::Leader, || LeaseKeepAliveRequest { id });
             if renewal.await?.ttl > 0 {
                 return Ok(id);
             }
         }
-        let request = LeaseGrantRequest { ttl: requested_seconds };
-        let id = self.cluster.send_hedged(Target::Leader, request).await?.id;
+        let create_request = || LeaseGrantRequest { ttl: requested_seconds };
+        let id = self.cluster.send_hedged(Target::Leader, create_request).await?.id;
         *self.lease.lock().unwrap() = Some(Lease { id, requested_seconds });
         Ok(id)
+    }
+
+    /// Returns a request that executes `operations` if `guard` holds.
+    fn encode_request(
+        &self,
+        guard: Option<&Guard>,
+        operations: impl IntoIterator<Item = RequestOp>,
+    ) -> TxnRequest {
+        let mut compare = Vec::new();
+        if let Some(guard) = guard {
+            compare.push(Compare {
+                result: COMPARE_RESULT_EQUAL,
+                target: COMPARE_TARGET_VALUE,
+                key: self.encode_key(CONTENT_KEY),
+                operand: Some(Operand::Value(guard.content_value.clone())),
+            });
+            let revision = encode_revision(guard.get_witness_revision()) - 1;
+            let witness_key = guard.witness_key.as_ref();
+            compare.extend(
+                witness_key
+                    .map(|key| self.encode_comparison(key, COMPARE_RESULT_GREATER, revision)),
+            );
+        }
+        TxnRequest { compare, success: operations.into_iter().collect(), failure: Vec::new() }
     }
 
     fn encode_transaction(&self, transaction: &Transaction, lease: i64) -> RequestOp {
@@ -184,7 +233,12 @@ impl EtcdClient {
                 (key, COMPARE_RESULT_LESS, encode_revision(*revision).saturating_add(1))
             }
         };
-        Compare { result, target: COMPARE_TARGET_MOD, key: self.encode_key(key), mod_revision }
+        self.encode_comparison(key, result, mod_revision)
+    }
+
+    fn encode_comparison(&self, key: &str, result: i32, mod_revision: i64) -> Compare {
+        let operand = Some(Operand::ModRevision(mod_revision));
+        Compare { result, target: COMPARE_TARGET_MOD, key: self.encode_key(key), operand }
     }
 
     fn encode_write(&self, write: &Write, lease: i64) -> RequestOp {
@@ -223,6 +277,7 @@ impl EtcdClient {
             key: String::from_utf8_lossy(key).into_owned(),
             value: entry.value,
             revision: Revision(entry.mod_revision as u64),
+            predates_loss: false,
         }
     }
 }

@@ -18,8 +18,9 @@ use super::congestion::Congestion;
 use super::identity::ClusterIdentity;
 use super::loss::{Attempt, CheckResult, LossDetector};
 use super::member::Member;
-use super::messages::{Method, StatusRequest};
+use super::messages::Method;
 use super::route::Route;
+use super::status::read_status;
 use crate::request::Rejection;
 
 /// The time between probes that keep a channel connected and locate the leader.
@@ -58,7 +59,7 @@ struct Shared {
     route: Mutex<Route>,
     congestion: Congestion,
     identity: ClusterIdentity,
-    /// Whether the latest probe of a member with a leader has shown the alarm `NOSPACE`.
+    /// Whether the latest probe of a member with a leader or a later refusal has shown the alarm `NOSPACE`.
     has_space_alarm: AtomicBool,
     /// Ends the wait of each member before its next probe.
     probe_request: Notify,
@@ -93,8 +94,12 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    pub(super) fn start_probes(members: Vec<Member>, check_key: Vec<u8>) -> Self {
-        let identity = ClusterIdentity::new(&members, check_key);
+    pub(super) fn start_probes(
+        members: Vec<Member>,
+        check_key: Vec<u8>,
+        fleet_key: Option<Vec<u8>>,
+    ) -> Self {
+        let identity = ClusterIdentity::new(&members, check_key, fleet_key);
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
         let mut preference: Vec<_> = (0..members.len()).collect();
         fastrand::shuffle(&mut preference);
@@ -132,16 +137,22 @@ impl Cluster {
         self.shared.record_term(term);
     }
 
+    /// Finds the leader anew, since a cluster that has lost data may be in an earlier term.
+    pub(super) fn forget_terms(&self) {
+        self.shared.lock_route().forget_terms();
+        self.shared.probe_request.notify_waiters();
+    }
+
     /// Completes when this client next learns of an election.
     pub(super) fn wait_for_election(&self) -> Notified<'_> {
         self.shared.election.notified()
     }
 
-    /// Sends `request` until a member answers or rejects it.
+    /// Sends a result of `create_request` until a member answers or rejects one.
     pub(super) async fn send_hedged<M: Method>(
         &self,
         target: Target,
-        request: M,
+        create_request: impl Fn() -> M,
     ) -> Result<M::Response, Rejection> {
         let shared = &*self.shared;
         let congestion = &shared.congestion;
@@ -163,7 +174,7 @@ impl Cluster {
             let other_indexes = shared.lock_route().rank_alternatives(index);
             let other_index = other_indexes[0];
             let has_known_follower = shared.lock_route().is_follower(other_index);
-            let (member, request) = (self.members[index].clone(), request.clone());
+            let (member, request) = (self.members[index].clone(), create_request());
             // A call that times out meanwhile sends nothing, which sheds load.
             let send_delay =
                 congestion.get_request_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
@@ -218,7 +229,12 @@ impl Cluster {
                 Err(status) => status,
             };
             if !is_retryable(&status) {
-                return Err(Rejection(self.members[responder_index].describe_failure(&status)));
+                let mut cause = self.members[responder_index].describe_failure(&status);
+                if status.message().contains("database space exceeded") {
+                    shared.has_space_alarm.store(true, Ordering::Relaxed);
+                    cause += "; compact and defragment etcd, and disarm its alarm NOSPACE";
+                }
+                return Err(Rejection(cause));
             }
             if is_leader_change(&status) {
                 index = responder_index;
@@ -281,20 +297,20 @@ async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Share
 
 /// Directs requests to `member` if it is the leader. Returns false if a request fails.
 async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
-    let sent_at = Instant::now();
-    // A status involves no other member and no disk.
-    let Ok(status) = shared.identity.send_request(member, StatusRequest {}).await else {
+    let Ok((status, latency)) = read_status(&shared.identity, member).await else {
         shared.lock_route().record_failure(index);
         return false;
     };
-    shared.congestion.record_probe(index, sent_at.elapsed(), status.leader != 0);
-    if status.leader == 0 {
+    shared.congestion.record_probe(index, latency, status.has_leader);
+    if !status.has_leader {
         member.record_failure("no leader");
         return true;
     }
-    shared.has_space_alarm.store(status.has_space_alarm(), Ordering::Relaxed);
+    if let Some(has_space_alarm) = status.has_space_alarm {
+        shared.has_space_alarm.store(has_space_alarm, Ordering::Relaxed);
+    }
     shared.lock_route().record_response(index);
-    if let Some(term) = status.get_leader_term() {
+    if let Some(term) = status.leader_term {
         // Requests that the election interrupts are resent to the member that this selects.
         shared.lock_route().record_leader(term, index);
         shared.record_term(term);
@@ -316,6 +332,9 @@ fn is_retryable(status: &Status) -> bool {
         | Code::Aborted
         | Code::Internal
         | Code::Unknown => true,
+        // The requests of this client get it only for the state of one member, such as that of a learner
+        // from etcd 3.6 on.
+        Code::FailedPrecondition => true,
         // etcd uses this code both for overload and for an exhausted quota.
         Code::ResourceExhausted => status.message().contains("too many requests"),
         _ => false,

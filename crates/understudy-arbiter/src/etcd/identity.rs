@@ -1,20 +1,25 @@
 //! Keeps a client to one etcd cluster. The address of a retired member may pass to another cluster, whose
 //! answers would report every record as absent.
 
-use std::sync::atomic::Ordering;
-use std::sync::{Mutex, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
 use tokio::time::timeout;
 use tonic::Status;
 
 use super::member::Member;
-use super::messages::{MemberListRequest, Method, RangeRequest, StatusRequest};
+use super::messages::{MemberListRequest, Method, RangeRequest};
 use crate::CALL_TIMEOUT;
 
-/// The cluster to which more than half of the endpoints belong. Once it is known, it never changes.
+/// The cluster to which more than half of the endpoints belong. Once it is known, only a cluster that also has
+/// `fleet_key` replaces it.
 pub(super) struct ClusterIdentity {
-    cluster_id: OnceLock<u64>,
+    cluster_id: Mutex<Option<u64>>,
+    /// The `is_verified` of each member.
+    verifications: Vec<Arc<AtomicBool>>,
+    /// A key that only a client of this fleet writes, and that a backup of its arbiter has.
+    fleet_key: Option<Vec<u8>>,
     /// Each URL with the cluster that has answered there, or else one that lists it as a client URL.
     endpoints: Mutex<Vec<(String, Option<u64>)>>,
     /// The key that checks read. It has the key prefix, to which a role may limit the client.
@@ -22,9 +27,16 @@ pub(super) struct ClusterIdentity {
 }
 
 impl ClusterIdentity {
-    pub(super) fn new(members: &[Member], check_key: Vec<u8>) -> Self {
+    pub(super) fn new(members: &[Member], check_key: Vec<u8>, fleet_key: Option<Vec<u8>>) -> Self {
         let endpoints = members.iter().map(|member| (member.url.clone(), None)).collect();
-        Self { cluster_id: OnceLock::new(), endpoints: Mutex::new(endpoints), check_key }
+        let verifications = members.iter().map(|member| member.is_verified.clone()).collect();
+        Self {
+            cluster_id: Mutex::default(),
+            verifications,
+            fleet_key,
+            endpoints: Mutex::new(endpoints),
+            check_key,
+        }
     }
 
     pub(super) fn create_check(&self) -> RangeRequest {
@@ -47,21 +59,35 @@ impl ClusterIdentity {
     }
 
     async fn verify_member(&self, member: &Member, cluster_id: u64) -> Result<(), Status> {
-        // The list of members gives a majority even if only one of them can be reached.
-        if self.cluster_id.get().is_none()
-            && !self.count_endpoints(member, cluster_id, &[])
-            && let Ok(list) = member.send_request(MemberListRequest {}).await
-        {
-            let urls: Vec<_> = list.members.into_iter().flat_map(|it| it.client_urls).collect();
-            self.count_endpoints(member, list.header.cluster_id, &urls);
-        }
-        let expected_id = self.cluster_id.get().copied();
-        member.is_verified.store(expected_id == Some(cluster_id), Ordering::Relaxed);
-        let cause = match expected_id {
-            Some(expected_id) if expected_id == cluster_id => return Ok(()),
-            Some(expected_id) => {
-                format!("belongs to etcd cluster {cluster_id:x}, expected {expected_id:x}")
+        let known_id = *self.cluster_id.lock().unwrap();
+        let is_adopted = match known_id {
+            Some(known_id) if known_id == cluster_id => {
+                if !member.is_verified.load(Ordering::Relaxed) {
+                    self.has_majority(member, cluster_id, &[]);
+                }
+                false
             }
+            Some(_) => {
+                self.has_majority(member, cluster_id, &[])
+                    && self.has_fleet_key(member, cluster_id).await
+            }
+            None => {
+                self.has_majority(member, cluster_id, &[])
+                    || self.has_listed_majority(member, cluster_id).await
+            }
+        };
+        let mut expected_id = self.cluster_id.lock().unwrap();
+        if is_adopted && *expected_id == known_id {
+            *expected_id = Some(cluster_id);
+            self.verifications.iter().for_each(|it| it.store(false, Ordering::Relaxed));
+        }
+        member.is_verified.store(*expected_id == Some(cluster_id), Ordering::Relaxed);
+        let cause = match *expected_id {
+            Some(expected_id) if expected_id == cluster_id => return Ok(()),
+            Some(expected_id) => format!(
+                "belongs to etcd cluster {cluster_id:x}, expected {expected_id:x}; if that one is gone \
+                 for good, run `understudy cluster adopt-etcd`"
+            ),
             None => format!(
                 "belongs to etcd cluster {cluster_id:x}, which is not known to have more than half \
                  of the endpoints"
@@ -71,9 +97,23 @@ impl ClusterIdentity {
         Err(Status::unavailable(cause))
     }
 
-    /// Records that `member` belongs to `cluster_id`, which has `client_urls`. Returns whether the
-    /// cluster of this client is known afterwards.
-    fn count_endpoints(&self, member: &Member, cluster_id: u64, client_urls: &[String]) -> bool {
+    async fn has_fleet_key(&self, member: &Member, cluster_id: u64) -> bool {
+        let Some(key) = self.fleet_key.clone() else { return false };
+        let response = member.send_request(RangeRequest::create_check(key)).await;
+        response
+            .is_ok_and(|response| response.header.cluster_id == cluster_id && response.count > 0)
+    }
+
+    /// The list of members gives a majority even if only one of them can be reached.
+    async fn has_listed_majority(&self, member: &Member, cluster_id: u64) -> bool {
+        let Ok(list) = member.send_request(MemberListRequest {}).await else { return false };
+        let urls: Vec<_> = list.members.into_iter().flat_map(|it| it.client_urls).collect();
+        list.header.cluster_id == cluster_id && self.has_majority(member, cluster_id, &urls)
+    }
+
+    /// Records that `member` belongs to `cluster_id`, which has `client_urls`. Returns whether more than half
+    /// of the endpoints belong to that cluster.
+    fn has_majority(&self, member: &Member, cluster_id: u64, client_urls: &[String]) -> bool {
         let mut endpoints = self.endpoints.lock().unwrap();
         for (url, known_id) in endpoints.iter_mut() {
             let is_listed = client_urls.iter().any(|listed| listed == url.trim_end_matches('/'));
@@ -82,17 +122,14 @@ impl ClusterIdentity {
             }
         }
         let endpoint_count = endpoints.iter().filter(|(_, id)| *id == Some(cluster_id)).count();
-        if 2 * endpoint_count > endpoints.len() {
-            self.cluster_id.get_or_init(|| cluster_id);
-        }
-        self.cluster_id.get().is_some()
+        2 * endpoint_count > endpoints.len()
     }
 }
 
 /// Returns the URLs of two of `members` that answer for different clusters, if there are such.
 pub(crate) async fn find_cluster_mismatch(members: &[Member]) -> Option<[&str; 2]> {
     let requests =
-        members.iter().map(|it| timeout(CALL_TIMEOUT, it.send_request(StatusRequest {})));
+        members.iter().map(|it| timeout(CALL_TIMEOUT, it.send_request(MemberListRequest {})));
     let mut answers = (members.iter().zip(join_all(requests).await))
         .filter_map(|(member, result)| Some((&member.url, result.ok()?.ok()?.header.cluster_id)));
     let (first_url, first_id) = answers.next()?;

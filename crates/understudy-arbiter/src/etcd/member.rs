@@ -8,13 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use http_body_util::{BodyExt, Limited};
 use hyper_util::rt::TokioIo;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tonic::body::Body;
 use tonic::client::Grpc;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Uri};
 use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
+use tower::ServiceExt;
 use understudy_protocol::sink::BASE_SEGMENT_BYTES;
 
 use super::messages::{Method, StatusRequest};
@@ -32,6 +35,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The largest response: a scan page whose records average 32 KiB.
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
+
+/// The metrics of a member have about 150 KiB.
+const MAX_METRICS_BYTES: usize = 4 * 1024 * 1024;
 
 /// One member of an etcd cluster. It connects at its first request.
 pub struct Member {
@@ -148,6 +154,15 @@ impl Member {
         .await;
         *self.last_failure.lock().unwrap() = result.as_ref().err().map(describe_status);
         Ok(result?.into_inner())
+    }
+
+    /// Returns the Prometheus metrics that the member serves on its client URL, if it does.
+    pub(super) async fn read_metrics(&self) -> Option<String> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let request = hyper::Request::get("/metrics").body(Body::empty()).ok()?;
+        let body = self.channel.clone().oneshot(request).await.ok()?.into_body();
+        let bytes = Limited::new(body, MAX_METRICS_BYTES).collect().await.ok()?.to_bytes();
+        String::from_utf8(bytes.into()).ok()
     }
 
     /// Records why a response of the member is of no use.

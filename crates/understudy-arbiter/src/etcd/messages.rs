@@ -96,8 +96,10 @@ pub(super) struct DeleteRangeRequest {
 }
 
 pub(super) const COMPARE_RESULT_EQUAL: i32 = 0;
+pub(super) const COMPARE_RESULT_GREATER: i32 = 1;
 pub(super) const COMPARE_RESULT_LESS: i32 = 2;
 pub(super) const COMPARE_TARGET_MOD: i32 = 2;
+pub(super) const COMPARE_TARGET_VALUE: i32 = 3;
 
 #[derive(Clone, Message)]
 pub(super) struct Compare {
@@ -107,9 +109,16 @@ pub(super) struct Compare {
     pub target: i32,
     #[prost(bytes = "vec", tag = "3")]
     pub key: Vec<u8>,
-    /// A member of a oneof upstream, so 0 must be encoded too.
-    #[prost(int64, required, tag = "6")]
-    pub mod_revision: i64,
+    #[prost(oneof = "Operand", tags = "6, 7")]
+    pub operand: Option<Operand>,
+}
+
+#[derive(Clone, Oneof)]
+pub(super) enum Operand {
+    #[prost(int64, tag = "6")]
+    ModRevision(i64),
+    #[prost(bytes = "vec", tag = "7")]
+    Value(Vec<u8>),
 }
 
 #[derive(Clone, Message)]
@@ -272,6 +281,8 @@ pub(super) struct StatusResponse {
     /// It includes the alarms of the whole cluster.
     #[prost(string, repeated, tag = "8")]
     pub errors: Vec<String>,
+    #[prost(bool, tag = "10")]
+    pub is_learner: bool,
 }
 
 impl StatusResponse {
@@ -283,4 +294,34 @@ impl StatusResponse {
     pub(super) fn get_leader_term(&self) -> Option<u64> {
         (self.leader == self.header.member_id).then_some(self.raft_term)
     }
+}
+
+pub(super) const ALARM_TYPE_NOSPACE: i32 = 1;
+
+/// With the default action and type, it lists all alarms.
+#[derive(Clone, Message)]
+pub(super) struct AlarmRequest {}
+
+impl Method for AlarmRequest {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/Alarm";
+    const IS_READ_ONLY: bool = true;
+    type Response = AlarmResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
+}
+
+#[derive(Clone, Message)]
+pub(super) struct AlarmResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(message, repeated, tag = "2")]
+    pub alarms: Vec<AlarmMember>,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct AlarmMember {
+    #[prost(int32, tag = "2")]
+    pub alarm: i32,
 }

@@ -9,6 +9,7 @@ mod loss;
 mod member;
 mod messages;
 mod route;
+mod status;
 
 pub(crate) use client::EtcdClient;
 pub(crate) use identity::{find_cluster_mismatch, find_peer_url};

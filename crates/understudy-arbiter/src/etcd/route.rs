@@ -27,6 +27,10 @@ impl Route {
         }
     }
 
+    pub(super) fn forget_terms(&mut self) {
+        (self.term, self.confirmed_term, self.leader) = (0, 0, None);
+    }
+
     pub(super) fn get_term(&self) -> u64 {
         self.term
     }

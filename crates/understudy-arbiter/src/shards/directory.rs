@@ -18,9 +18,10 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::time::WallTime;
 
 use super::{Shards, join_revision, split_revision};
+use crate::content::CONTENT_KEY;
 use crate::error::ArbiterError;
 use crate::removals::has_removal_since;
-use crate::request::{Entry, Outcome, Scan, Selection};
+use crate::request::{Condition, Entry, Outcome, Scan, Selection};
 use crate::store::{Call, Queue, create_write};
 
 /// The text of a pointer around its shard index. A release without shards reports the version.
@@ -29,6 +30,15 @@ const POINTER_SUFFIX: &str = "}}";
 
 /// The bound on the pointers without a record that one page of a listing deletes. The next deletes more.
 const MAX_RELEASED_POINTER_COUNT: usize = 64;
+
+/// What a creation requires besides an absent key.
+#[derive(Debug, Clone, Copy)]
+pub struct CreationCondition {
+    /// The name was not removed after [`crate::Arbiter::get_generation`] returned this.
+    pub generation: u64,
+    /// The shard of the record has lost no data after [`crate::Arbiter::get_shard_revision`] returned this.
+    pub shard_revision: Revision,
+}
 
 fn encode_pointer(shard_index: u8) -> Vec<u8> {
     format!("{POINTER_PREFIX}{shard_index}{POINTER_SUFFIX}").into_bytes()
@@ -79,14 +89,14 @@ impl Shards {
         }
     }
 
-    /// Puts `value` in a shard, unless any shard holds `key`, or it was removed after `generation`.
+    /// Puts `value` in a shard, unless any shard holds `key`, or `condition` fails.
     pub(crate) async fn create_key(
         &self,
         call: Call,
         shard_index: u8,
         key: &str,
         value: &[u8],
-        generation: Option<u64>,
+        condition: Option<CreationCondition>,
     ) -> Result<Outcome, ArbiterError> {
         let store = self.get_store(call, shard_index).await?;
         let pointer = encode_pointer(shard_index);
@@ -96,16 +106,24 @@ impl Shards {
             let observed = store.get_observed_revision();
             // A removal that the log does not show yet deletes after this revision, which fails the write.
             let root_revision = self.root.get_observed_revision();
-            if let Some(generation) = generation
-                && has_removal_since(&self.root, call, key, generation).await?
-            {
-                return Ok(Outcome::Read(self.read_key(call, 0, key).await?));
+            let mut creation = create_write(key, Some(Revision(0)), observed, Some(value));
+            let mut root_write = create_write(key, Some(expected), root_revision, Some(root_value));
+            if let Some(CreationCondition { generation, shard_revision }) = condition {
+                let revision = split_revision(shard_revision).1;
+                if store.find_content().is_some_and(|it| !it.contains_revision(revision))
+                    || has_removal_since(&self.root, call, key, generation).await?
+                {
+                    return Ok(Outcome::Read(self.read_key(call, 0, key).await?));
+                }
+                // The key of a later content has a later revision.
+                let record_write = if shard_index == 0 { &mut root_write } else { &mut creation };
+                record_write
+                    .conditions
+                    .push(Condition::AtMost { key: CONTENT_KEY.into(), revision });
             }
-            let root_write = create_write(key, Some(expected), root_revision, Some(root_value));
             expected = match self.root.execute_transaction(call, root_write).await? {
                 written @ Outcome::Written(_) if shard_index == 0 => return Ok(written),
                 Outcome::Written(revision) => {
-                    let creation = create_write(key, Some(Revision(0)), observed, Some(value));
                     match store.execute_transaction(call, creation).await? {
                         Outcome::Read(None) => revision,
                         outcome => return Ok(tag_outcome(shard_index, outcome)),

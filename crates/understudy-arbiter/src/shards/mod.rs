@@ -11,10 +11,12 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use understudy_protocol::ids::Revision;
 
-use self::table::ShardTable;
+pub use self::directory::CreationCondition;
+use self::table::{KnownShards, ShardTable, read_root_id};
 use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::Arbiter;
+use crate::content::{ClientIdentity, Content, ContentTracker};
 use crate::error::ArbiterError;
 use crate::store::{Call, PROBE_KEY, Queue, Store};
 
@@ -39,7 +41,7 @@ pub(crate) fn split_revision(revision: Revision) -> (u8, Revision) {
 }
 
 /// The inverse of [`split_revision`].
-fn join_revision(shard_index: u8, revision: Revision) -> Revision {
+pub(crate) fn join_revision(shard_index: u8, revision: Revision) -> Revision {
     Revision(u64::from(shard_index) << SHARD_INDEX_SHIFT | revision.0)
 }
 
@@ -49,23 +51,45 @@ pub(crate) struct Shards {
     pub root: Arc<Store>,
     /// By shard index. The number of stores never decreases.
     stores: watch::Sender<Vec<Arc<Store>>>,
-    /// The endpoints of `stores[1..]`. The lock admits one update at a time, in the order of the reads.
-    endpoints: Mutex<Vec<Vec<String>>>,
+    /// The table of `stores[1..]`. The lock admits one update at a time, in the order of the reads.
+    known_shards: Mutex<KnownShards>,
     /// By shard index. It is apart from `stores` so that reading it takes no lock.
     availabilities: [Arc<Availability>; MAX_SHARD_COUNT],
+    /// By shard index.
+    trackers: [Arc<ContentTracker>; MAX_SHARD_COUNT],
+    pub content_changes: watch::Sender<()>,
 }
 
 impl Shards {
-    pub(crate) async fn connect_root(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
+    pub(crate) async fn connect_root(
+        config: &ArbiterConfig,
+        identity: Option<ClientIdentity>,
+    ) -> Result<Self, ArbiterError> {
         let availabilities = std::array::from_fn(|_| Arc::new(Availability::new()));
-        let root = Arc::new(Store::connect_store(config, Arc::clone(&availabilities[0])).await?);
+        let content_changes = watch::Sender::new(());
+        let create_tracker =
+            |_| Arc::new(ContentTracker::new(identity.clone(), content_changes.clone()));
+        let trackers = std::array::from_fn(create_tracker);
+        let root =
+            Store::connect_store(config, Arc::clone(&availabilities[0]), Arc::clone(&trackers[0]));
+        let root = Arc::new(root.await?);
         Ok(Self {
             root_config: config.clone(),
             stores: watch::Sender::new(vec![root.clone()]),
             root,
-            endpoints: Mutex::default(),
+            known_shards: Mutex::default(),
             availabilities,
+            trackers,
+            content_changes,
         })
+    }
+
+    pub(crate) fn find_content(&self, shard_index: u8) -> Option<Arc<Content>> {
+        self.trackers.get(usize::from(shard_index))?.get_content()
+    }
+
+    pub(crate) fn list_contents(&self) -> impl Iterator<Item = Arc<Content>> {
+        self.trackers.iter().filter_map(|tracker| tracker.get_content())
     }
 
     pub(crate) fn count_etcd_requests(&self) -> u64 {
@@ -73,7 +97,11 @@ impl Shards {
     }
 
     /// Returns the client of a shard, and reads the shard table if the shard is new to this client.
-    async fn get_store(&self, call: Call, shard_index: u8) -> Result<Arc<Store>, ArbiterError> {
+    pub(crate) async fn get_store(
+        &self,
+        call: Call,
+        shard_index: u8,
+    ) -> Result<Arc<Store>, ArbiterError> {
         let find_store = || self.stores.borrow().get(usize::from(shard_index)).cloned();
         if let Some(store) = find_store() {
             return Ok(store);
@@ -91,21 +119,29 @@ impl Shards {
         call: Call,
         is_outdated: impl FnOnce(usize) -> bool,
     ) -> Result<(), ArbiterError> {
-        let mut known_endpoints = self.endpoints.lock().await;
-        if !is_outdated(known_endpoints.len() + 1) {
+        let mut known = self.known_shards.lock().await;
+        if !is_outdated(known.table.shards.len() + 1) {
             return Ok(());
         }
-        let shards = ShardTable::read_endpoints(&self.root, call).await?.into_iter();
-        for (position, (endpoints, availability)) in
-            shards.zip(&self.availabilities[1..]).enumerate()
+        let Some(stored) = ShardTable::read_table(&self.root, call).await? else { return Ok(()) };
+        if known.root_id.is_none() {
+            known.root_id = read_root_id(&self.root, call).await?;
+        }
+        let is_stale =
+            self.find_content(0).is_some_and(|it| stored.revision <= it.get_loss_revision());
+        for (position, entry) in
+            stored.value.shards.into_iter().enumerate().take(MAX_SHARD_COUNT - 1)
         {
-            if known_endpoints.get(position) == Some(&endpoints) {
+            if known.table.shards.get(position).is_some_and(|known| is_stale || *known == entry) {
                 continue;
             }
-            let store = self.connect_shard(&endpoints, availability.clone()).await?;
-            tracing::info!(shard_index = position + 1, ?endpoints, "using an arbiter shard");
-            self.stores.send_modify(|stores| set_element(stores, position + 1, Arc::new(store)));
-            set_element(&mut known_endpoints, position, endpoints);
+            let (shard_index, endpoints) = (position + 1, &entry.endpoints);
+            let (availability, tracker) =
+                (self.availabilities[shard_index].clone(), self.trackers[shard_index].clone());
+            let store = self.connect_shard(endpoints, availability, tracker).await?;
+            tracing::info!(shard_index, ?endpoints, "using an arbiter shard");
+            self.stores.send_modify(|stores| set_element(stores, shard_index, Arc::new(store)));
+            set_element(&mut known.table.shards, position, entry);
         }
         Ok(())
     }
@@ -115,13 +151,14 @@ impl Shards {
         &self,
         endpoints: &[String],
         availability: Arc<Availability>,
+        tracker: Arc<ContentTracker>,
     ) -> Result<Store, ArbiterError> {
         let mut config = self.root_config.clone();
         let ArbiterConfig::Etcd { endpoints: shard_endpoints, .. } = &mut config else {
             return Err(ArbiterError::InvalidConfig("the built-in arbiter has no shards".into()));
         };
         *shard_endpoints = endpoints.to_vec();
-        Store::connect_store(&config, availability).await
+        Store::connect_store(&config, availability, tracker).await
     }
 }
 
@@ -165,6 +202,12 @@ impl Arbiter {
         };
         let reads: JoinSet<_> = stores.into_iter().skip(1).map(read_store).collect();
         reads.join_all().await.into_iter().collect()
+    }
+
+    /// Connects to every shard in the table, which gives each the identifier of the fleet of this client.
+    pub async fn adopt_shards(&self) -> Result<(), ArbiterError> {
+        self.shards.update_stores(Call::new(Queue::Reads), |_| true).await?;
+        self.check_added_shards().await
     }
 
     /// Reads the shard table if `shard_index` is new to this client, so that later calls to that shard

@@ -1,5 +1,6 @@
 //! The list of shards in the root, and the changes that an operator makes to it.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use super::{MAX_SHARD_COUNT, set_element};
 use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::{Arbiter, Versioned, decode_entry};
+use crate::content::ContentTracker;
 use crate::error::ArbiterError;
 use crate::etcd::{create_members, find_cluster_mismatch, find_peer_url};
 use crate::request::{Outcome, Scan, Selection};
@@ -22,14 +24,21 @@ const IDENTITY_NAME: &str = "identity";
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ShardTable {
     /// Shard 1, shard 2 and so on.
-    shards: Vec<ShardEntry>,
+    pub shards: Vec<ShardEntry>,
+}
+
+/// What a client has read of the shards, and writes again after a data loss.
+#[derive(Debug, Clone, Default)]
+pub(super) struct KnownShards {
+    pub table: ShardTable,
+    pub root_id: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct ShardEntry {
+pub(super) struct ShardEntry {
     store_id: u64,
     /// The client URLs of the members.
-    endpoints: Vec<String>,
+    pub endpoints: Vec<String>,
 }
 
 impl StoredRecord for ShardTable {
@@ -37,13 +46,11 @@ impl StoredRecord for ShardTable {
 }
 
 impl ShardTable {
-    /// Returns the endpoints of shard 1, of shard 2 and so on.
-    pub(super) async fn read_endpoints(
+    pub(super) async fn read_table(
         root: &Store,
         call: Call,
-    ) -> Result<Vec<Vec<String>>, ArbiterError> {
-        let table = read_record::<Self>(root, call, TABLE_NAME).await?;
-        Ok(table.into_iter().flat_map(|it| it.value.shards).map(|it| it.endpoints).collect())
+    ) -> Result<Option<Versioned<Self>>, ArbiterError> {
+        read_record(root, call, TABLE_NAME).await
     }
 }
 
@@ -79,11 +86,66 @@ async fn read_record<T: StoredRecord>(
     store.read_key(call, &T::format_key(name)).await?.as_ref().map(decode_entry).transpose()
 }
 
+pub(super) async fn read_root_id(root: &Store, call: Call) -> Result<Option<u64>, ArbiterError> {
+    Ok(read_record::<ShardIdentity>(root, call, IDENTITY_NAME).await?.map(|it| it.value.root_id))
+}
+
+/// Stores `record` under `name`, unless `is_acceptable` holds for the stored one.
+async fn repair_record<T: StoredRecord>(
+    store: &Store,
+    name: &str,
+    record: &T,
+    is_acceptable: impl Fn(&Versioned<T>) -> bool,
+) -> Result<(), ArbiterError> {
+    let (call, key) = (Call::new(Queue::Background), T::format_key(name));
+    loop {
+        let expected = match read_record(store, call, name).await? {
+            Some(stored) if is_acceptable(&stored) => return Ok(()),
+            stored => stored.map_or(Revision(0), |stored| stored.revision),
+        };
+        let outcome =
+            store.write_key(call, &key, Some(expected), Some(&record.encode_record())).await?;
+        if let Outcome::Written(_) = outcome {
+            return Ok(());
+        }
+    }
+}
+
 impl Arbiter {
+    /// Writes the shard table and the identities of the shards again, as this client has known them, where
+    /// a data loss has deleted them or rolled them back.
+    pub async fn restore_shard_table(&self) -> Result<(), ArbiterError> {
+        let KnownShards { table, root_id } = self.shards.known_shards.lock().await.clone();
+        let Some(root_id) = root_id else { return Ok(()) };
+        let is_acceptable = |stored: &Versioned<ShardTable>| match stored
+            .value
+            .shards
+            .len()
+            .cmp(&table.shards.len())
+        {
+            Ordering::Equal => stored.value == table || !self.predates_data_loss(stored.revision),
+            ordering => ordering.is_gt(),
+        };
+        let store_ids = std::iter::once(root_id).chain(table.shards.iter().map(|it| it.store_id));
+        for (shard_index, store_id) in (0..).zip(store_ids) {
+            let store = self.shards.get_store(Call::new(Queue::Background), shard_index).await?;
+            let identity = ShardIdentity { store_id, root_id };
+            // An agent that has started since the loss has given the root another identity.
+            let is_kept = |it: &Versioned<_>| shard_index != 0 || it.value == identity;
+            repair_record(&store, IDENTITY_NAME, &identity, is_kept).await?;
+            if shard_index == 0 {
+                repair_record(&store, TABLE_NAME, &table, is_acceptable).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the client URLs of the members of each shard, by index. The built-in arbiter has none.
     pub async fn list_shards(&self) -> Result<Vec<Vec<String>>, ArbiterError> {
         let call = Call::new(Queue::Reads);
-        let mut shards = ShardTable::read_endpoints(&self.shards.root, call).await?;
+        let table = ShardTable::read_table(&self.shards.root, call).await?;
+        let entries = table.into_iter().flat_map(|table| table.value.shards);
+        let mut shards: Vec<_> = entries.map(|entry| entry.endpoints).collect();
         if let ArbiterConfig::Etcd { endpoints, .. } = &self.shards.root_config {
             shards.insert(0, endpoints.clone());
         }
@@ -94,10 +156,8 @@ impl Arbiter {
     /// Each agent calls it, so that a backup of the root has the number even before the first shard is added.
     pub async fn assign_root_identity(&self) -> Result<u64, ArbiterError> {
         let (root, create_call) = (&self.shards.root, || Call::new(Queue::Background));
-        if let Some(stored) =
-            read_record::<ShardIdentity>(root, create_call(), IDENTITY_NAME).await?
-        {
-            return Ok(stored.value.root_id);
+        if let Some(root_id) = read_root_id(root, create_call()).await? {
+            return Ok(root_id);
         }
         let root_id = fastrand::u64(..);
         let identity = ShardIdentity { store_id: root_id, root_id };
@@ -113,7 +173,9 @@ impl Arbiter {
         };
         let create_call = || Call::new(Queue::Background);
         let root = &self.shards.root;
-        let store = self.shards.connect_shard(endpoints, Arc::new(Availability::new())).await?;
+        let tracker = Arc::new(ContentTracker::new(None, Default::default()));
+        let store =
+            self.shards.connect_shard(endpoints, Arc::new(Availability::new()), tracker).await?;
         if let ArbiterConfig::Etcd { tls, .. } = &self.shards.root_config {
             let members = create_members(endpoints, tls.as_ref()).await?;
             let (mismatch, peer_url) =
@@ -166,9 +228,9 @@ impl Arbiter {
     }
 }
 
-/// Returns the number of keys with the key prefix.
+/// Returns the number of keys with the key prefix, other than that of the content, which each client creates.
 async fn count_keys(store: &Store) -> Result<u64, ArbiterError> {
     // A range cannot start at the empty key, which it would with an empty prefix.
     let scan = Scan { start: "\0".into(), end: char::MAX.into(), selection: Selection::Count };
-    Ok(store.scan_keys(scan).await?.key_count)
+    Ok(store.scan_keys(scan).await?.key_count.saturating_sub(1))
 }

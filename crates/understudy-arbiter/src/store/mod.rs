@@ -3,14 +3,15 @@
 //! A backend may execute a request twice, and the duplicate may arrive arbitrarily late. So every
 //! write has a condition that is false forever once the key has been written again:
 //!
-//! - A write that expects a nonzero revision needs nothing more, since revisions never repeat.
+//! - A write that expects a nonzero revision needs nothing more, since revisions never repeat;
+//!   see [`crate::content`].
 //! - Any other write requires that the key was neither put nor deleted after the latest revision
 //!   that this client has seen. A deleted key has no revision, so each delete also puts a fence
 //!   key, and the write compares the revision of that. If the condition fails only because the
 //!   client's revision was stale, the write is repeated with the revision of the response.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore};
@@ -22,6 +23,7 @@ use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::backend::Backend;
 use crate::batcher::Batcher;
+use crate::content::{Content, ContentTracker, GuardedBackend};
 use crate::error::ArbiterError;
 use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
 
@@ -48,6 +50,11 @@ const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
 const PROBE_LEAD_TIME: Duration = Duration::from_millis(200);
 /// The largest random delay before a probe, which keeps the probes of a fleet apart.
 const MAX_PROBE_JITTER_MILLISECONDS: u64 = 30;
+
+/// The interval between writes of the witness. A store gets 40 a second from up to 400 clients.
+const WITNESS_INTERVAL_PER_CLIENT: Duration = Duration::from_millis(25);
+const MIN_WITNESS_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_WITNESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The queue of a call. Calls in different queues never wait for each other's requests.
 #[derive(Debug, Clone, Copy)]
@@ -82,15 +89,14 @@ struct WriteProbe {
 
 /// A client of one store.
 pub(crate) struct Store {
-    backend: Arc<Backend>,
+    backend: Arc<GuardedBackend>,
     /// Indexed by [`Queue`].
     batchers: [Batcher; 5],
     /// Locked while a write probe is in flight. Each replica adds at most one waiter.
     latest_write_probe: Mutex<Option<WriteProbe>>,
     scan_slots: Semaphore,
     availability: Arc<Availability>,
-    /// The highest revision of the store in any response.
-    observed_revision: AtomicU64,
+    client_count: AtomicUsize,
 }
 
 impl Call {
@@ -101,19 +107,21 @@ impl Call {
 }
 
 impl Store {
-    /// Returns a client that records its answers in `availability`.
+    /// Returns a client that records its answers in `availability`, and the content in `tracker`.
     pub(crate) async fn connect_store(
         config: &ArbiterConfig,
         availability: Arc<Availability>,
+        tracker: Arc<ContentTracker>,
     ) -> Result<Self, ArbiterError> {
-        let backend = Arc::new(Backend::connect_backend(config).await?);
+        let backend = Backend::connect_backend(config, tracker.get_identity()).await?;
+        let backend = Arc::new(GuardedBackend::new(backend, tracker));
         Ok(Self {
             batchers: std::array::from_fn(|_| Batcher::start_batcher(backend.clone())),
             backend,
             latest_write_probe: Mutex::default(),
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             availability,
-            observed_revision: AtomicU64::new(0),
+            client_count: AtomicUsize::new(0),
         })
     }
 
@@ -127,12 +135,17 @@ impl Store {
 
     /// Sets the number of clients that send claims to this store.
     pub(crate) fn set_client_count(&self, client_count: usize) {
+        self.client_count.store(client_count, Ordering::Relaxed);
         self.batchers[Queue::Claims as usize].set_urgent(client_count <= MAX_URGENT_CLIENT_COUNT);
     }
 
     /// Returns a revision that the store has reached.
     pub(crate) fn get_observed_revision(&self) -> Revision {
-        Revision(self.observed_revision.load(Ordering::Acquire))
+        self.find_content().map_or(Revision(0), |content| content.get_observed_revision())
+    }
+
+    pub(crate) fn find_content(&self) -> Option<Arc<Content>> {
+        self.backend.tracker.get_content()
     }
 
     /// Returns once this client has no claim in progress, or after `MAX_YIELD_DURATION`.
@@ -141,9 +154,28 @@ impl Store {
         _ = timeout(MAX_YIELD_DURATION, claims.wait_until_idle()).await;
     }
 
-    /// Sends a linearizable read whenever the latest answer is about to expire. It never returns.
+    /// Keeps the availability and the witness current. It never returns.
     pub(crate) async fn run_probes(self: Arc<Self>) {
-        let batch = Batch { transactions: vec![create_read(PROBE_KEY)], time_to_live: None };
+        tokio::join!(self.run_read_probes(), self.renew_witness());
+    }
+
+    /// Writes the witness periodically, so that this client also detects the loss of the writes of others.
+    async fn renew_witness(&self) {
+        while self.backend.tracker.has_witness() {
+            let interval = (WITNESS_INTERVAL_PER_CLIENT
+                * self.client_count.load(Ordering::Relaxed) as u32)
+                .clamp(MIN_WITNESS_INTERVAL, MAX_WITNESS_INTERVAL);
+            sleep(interval.mul_f64(0.8 + 0.4 * fastrand::f64())).await;
+            self.yield_to_claims().await;
+            // The calls that need the store report its failure.
+            _ = self.execute_transaction(Call::new(Queue::Background), create_write_probe()).await;
+        }
+    }
+
+    /// Sends a linearizable read whenever the latest answer is about to expire.
+    async fn run_read_probes(&self) {
+        let batch =
+            Batch { transactions: vec![Transaction::create_read(PROBE_KEY)], time_to_live: None };
         loop {
             let jitter = Duration::from_millis(fastrand::u64(1..=MAX_PROBE_JITTER_MILLISECONDS));
             let validity = self.availability.get_remaining_validity();
@@ -153,12 +185,27 @@ impl Store {
             if self.availability.get_remaining_validity() > PROBE_LEAD_TIME {
                 continue;
             }
-            match timeout(CALL_TIMEOUT, self.backend.execute_batch(batch.clone())).await {
+            match timeout(CALL_TIMEOUT, self.backend.execute_guarded_batch(&batch)).await {
                 Ok(Ok(_)) => self.availability.record_answer(),
                 Ok(Err(_)) => sleep(CALL_TIMEOUT).await,
                 Err(_) => {}
             }
         }
+    }
+
+    /// After a long absence of this agent, gives the others time to detect a rollback that it cannot.
+    pub(crate) async fn wait_for_loss_detection(&self) -> Result<(), ArbiterError> {
+        if !self.backend.tracker.has_witness() {
+            return Ok(());
+        }
+        if self.availability.is_absent() {
+            self.read_key(Call::new(Queue::Reads), PROBE_KEY).await?;
+        }
+        let delay = self.availability.get_claim_delay();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        Ok(())
     }
 
     /// Returns whether the store accepts a write. Shares a probe in flight that is at most `max_age` old.
@@ -172,8 +219,11 @@ impl Store {
             return probe.is_stored;
         }
         let sent_at = Instant::now();
-        let call = Call::new(Queue::WriteProbes);
-        let result = self.execute_transaction(call, create_write_probe()).await;
+        let probe = async {
+            self.wait_for_loss_detection().await?;
+            self.execute_transaction(Call::new(Queue::WriteProbes), create_write_probe()).await
+        };
+        let result = probe.await;
         let is_stored = result
             .inspect_err(|error| tracing::warn!(%error, "arbiter write probe failed"))
             .is_ok();
@@ -187,7 +237,7 @@ impl Store {
         call: Call,
         key: &str,
     ) -> Result<Option<Entry>, ArbiterError> {
-        match self.execute_transaction(call, create_read(key)).await? {
+        match self.execute_transaction(call, Transaction::create_read(key)).await? {
             Outcome::Read(entry) => Ok(entry),
             Outcome::Written(_) => Err(ArbiterError::Rejected(format!(
                 "a read was answered as a write ({})",
@@ -223,8 +273,7 @@ impl Store {
     ) -> Result<Outcome, ArbiterError> {
         let batcher = &self.batchers[call.queue as usize];
         let execution = batcher.execute_transaction(transaction, call.time_to_live);
-        let (outcome, revision) = self.run_until_deadline(call.deadline, execution).await?;
-        self.observed_revision.fetch_max(revision.0, Ordering::AcqRel);
+        let outcome = self.run_until_deadline(call.deadline, execution).await?;
         self.availability.record_answer();
         Ok(outcome)
     }
@@ -232,7 +281,7 @@ impl Store {
     pub(crate) async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, ArbiterError> {
         self.run_until_deadline(Instant::now() + CALL_TIMEOUT, async {
             let _slot = self.scan_slots.acquire().await;
-            let result = self.backend.scan_keys(scan).await;
+            let result = self.backend.scan_guarded_keys(&scan).await;
             result.map_err(|rejection| ArbiterError::Rejected(rejection.0))
         })
         .await
@@ -252,13 +301,13 @@ impl Store {
     }
 }
 
-fn create_read(key: &str) -> Transaction {
-    Transaction { key: key.to_owned(), conditions: Vec::new(), writes: Vec::new() }
+fn create_write_probe() -> Transaction {
+    Transaction::create_put(PROBE_KEY, Vec::new())
 }
 
-pub(crate) fn create_write_probe() -> Transaction {
-    let writes = vec![Write::Put { key: PROBE_KEY.to_owned(), value: Vec::new() }];
-    Transaction { writes, ..create_read(PROBE_KEY) }
+/// Returns the key that each delete of `key` writes.
+pub(crate) fn format_fence_key(key: &str) -> String {
+    format!("fences/{:03x}", XxHash3_64::oneshot(key.as_bytes()) % FENCE_COUNT)
 }
 
 /// Returns a write that cannot be applied after any later write to `key`. `observed` is a revision
@@ -269,21 +318,19 @@ pub(crate) fn create_write(
     observed: Revision,
     value: Option<&[u8]>,
 ) -> Transaction {
-    let format_fence_key =
-        || format!("fences/{:03x}", XxHash3_64::oneshot(key.as_bytes()) % FENCE_COUNT);
     let key = key.to_owned();
     let mut conditions = vec![match expected {
         Some(revision) => Condition::Equal { key: key.clone(), revision },
         None => Condition::AtMost { key: key.clone(), revision: observed },
     }];
     if matches!(expected, None | Some(Revision(0))) {
-        conditions.push(Condition::AtMost { key: format_fence_key(), revision: observed });
+        conditions.push(Condition::AtMost { key: format_fence_key(&key), revision: observed });
     }
     let writes = match value {
         Some(value) => vec![Write::Put { key: key.clone(), value: value.to_vec() }],
         None => vec![
             Write::Delete { key: key.clone() },
-            Write::Put { key: format_fence_key(), value: Vec::new() },
+            Write::Put { key: format_fence_key(&key), value: Vec::new() },
         ],
     };
     Transaction { key, conditions, writes }

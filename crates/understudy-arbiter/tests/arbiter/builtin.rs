@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use understudy_arbiter::{ArbiterConfig, ArbiterError, serve_builtin};
+use understudy_arbiter::{ArbiterError, serve_builtin};
 
 use crate::race::Race;
 use crate::support::*;
@@ -44,13 +44,18 @@ async fn reports_outage_and_bounds_queue() {
 }
 
 /// Each request in flight has its own connection. The clock advances only when no task can run.
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn sends_a_late_claim_in_a_second_request_only_in_a_small_fleet() {
     for (host_count, expected_count) in [(100, 2), (101, 1)] {
+        // A client sends no claim before it has read the identity of the content.
+        let mut server = BuiltinServer::start_server().await;
+        let arbiter = connect_client(&server.get_config()).await;
+        assert_eq!(read_claim(&arbiter, "a").await, None);
+        server.stop_task().await;
         let directory = tempfile::tempdir().unwrap();
-        let socket_path = directory.path().join("socket");
-        let silent_server = UnixListener::bind(&socket_path).unwrap();
-        let arbiter = connect_client(&ArbiterConfig::Builtin { socket_path }).await;
+        let silent_server = UnixListener::bind(directory.path().join("socket")).unwrap();
+        std::fs::rename(directory.path().join("socket"), &server.socket_path).unwrap();
+        tokio::time::pause();
         arbiter.set_host_count(host_count);
         let (mut claims, mut connections) = (JoinSet::new(), Vec::new());
         for name in ["a", "b", "c"] {
@@ -62,6 +67,7 @@ async fn sends_a_late_claim_in_a_second_request_only_in_a_small_fleet() {
             }
         }
         assert_eq!(connections.len(), expected_count, "host_count={host_count}");
+        tokio::time::resume();
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod builtin;
 mod conformance;
+mod data_loss;
 mod etcd;
 mod race;
 mod release_0_2_0;

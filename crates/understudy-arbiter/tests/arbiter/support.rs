@@ -1,12 +1,15 @@
 //! Servers, records and calls with retries.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
-use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, Versioned, serve_builtin};
+use understudy_arbiter::{
+    Arbiter, ArbiterConfig, ArbiterError, CreationCondition, Versioned, serve_builtin,
+};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
@@ -65,6 +68,30 @@ impl BuiltinServer {
         self.task = Some(tokio::spawn(serve));
     }
 
+    /// Restarts the server, and copies its database to `directory` meanwhile.
+    pub async fn back_up_data(&mut self, directory: &Path) {
+        self.close_database().await;
+        fs::copy(&self.database_path, directory.join("database")).unwrap();
+        self.restart_task().await;
+    }
+
+    /// Restarts the server with the database in the directory `backup`, or with none.
+    pub async fn replace_data(&mut self, backup: Option<&Path>) {
+        self.close_database().await;
+        fs::remove_file(&self.database_path).unwrap();
+        if let Some(directory) = backup {
+            fs::copy(directory.join("database"), &self.database_path).unwrap();
+        }
+        self.restart_task().await;
+    }
+
+    /// SQLite deletes the write-ahead log when the thread of the server closes the database.
+    async fn close_database(&mut self) {
+        self.stop_task().await;
+        let log_path = self.database_path.with_extension("sqlite-wal");
+        wait_until_async(async || !log_path.exists(), TIMEOUT).await;
+    }
+
     pub fn get_config(&self) -> ArbiterConfig {
         ArbiterConfig::Builtin { socket_path: self.socket_path.clone() }
     }
@@ -115,10 +142,15 @@ pub async fn assert_removal_refuses_creation<T: StoredRecord + Clone>(
     arbiter: &Arbiter,
     record: &T,
 ) {
-    let create_record =
-        |generation| retry_call(move || arbiter.create_record("m", generation, record));
+    let create_record = |generation| {
+        retry_call(move || {
+            let shard_revision = arbiter.get_shard_revision(record.get_shard_index());
+            arbiter.create_record("m", CreationCondition { generation, shard_revision }, record)
+        })
+    };
     let remove_record = |revision| retry_call(move || arbiter.remove_record::<T>("m", revision));
     let read_generation = || retry_call(|| arbiter.get_generation::<T>("m"));
+    retry_call(|| arbiter.get_record_from_shard::<T>(record.get_shard_index(), "m")).await;
     let first_generation = read_generation().await;
     let first_revision = create_record(first_generation).await.unwrap().revision;
     assert!(remove_record(first_revision).await);

@@ -10,14 +10,15 @@ use understudy_protocol::time::{HostTime, WallTime};
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, ArbiterReply, Completion, Environment, StartFailure};
+use super::restoration::RecordLoss;
 use super::role::RoleState;
 use super::timeouts::{
     MAX_ARBITER_RETRY_DELAY, MIN_ARBITER_RETRY_DELAY, READ_VALIDITY, RETIREMENT_TIMEOUT,
 };
 use super::write_probe::WriteProbe;
 
-/// The time for which a replaced member on a draining host tries to read its record. Only with the
-/// record can it return as a voter.
+/// The time for which a replaced member tries to read its record, if its host drains or the record is lost.
+/// Only with the record can it return as a voter.
 const REPLACED_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The requests of one replica. At most one read or claim is in flight, so replies cannot overtake
@@ -28,9 +29,15 @@ pub(super) struct ArbiterAccess {
     pub claim: Option<Box<MatchRecord>>,
     /// The record of the current epoch, if it is known.
     pub current: Option<(Box<MatchRecord>, Revision)>,
+    /// The revision of the latest record that `current` has held and dropped.
+    former_revision: Revision,
+    /// Present while the arbiter lacks the record of the current epoch.
+    pub loss: Option<RecordLoss>,
     is_read_requested: bool,
     /// The epoch of this replica when it sent the request in flight.
     request_epoch: Option<Epoch>,
+    /// The value of `reported_epoch` at that time.
+    request_reported_epoch: Epoch,
     pub reply: Option<ArbiterReply>,
     /// When the arbiter last confirmed the current epoch.
     pub confirmed_at: Option<HostTime>,
@@ -56,6 +63,11 @@ impl ArbiterAccess {
         self.is_read_requested = true;
     }
 
+    /// Forgets that the current epoch was confirmed, and repeats the request at `time`.
+    pub fn delay_read(&mut self, time: HostTime) {
+        (self.next_request_at, self.is_read_requested, self.confirmed_at) = (time, true, None);
+    }
+
     /// Reads the record, since another host has reported the later `epoch`.
     pub fn record_later_epoch(&mut self, epoch: Epoch) {
         self.reported_epoch = epoch;
@@ -68,7 +80,9 @@ impl ArbiterAccess {
 
     /// Drops what is known of epochs other than `epoch`.
     pub fn forget_other_epochs(&mut self, epoch: Epoch) {
-        self.current.take_if(|(record, _)| record.epoch != epoch);
+        if let Some((_, revision)) = self.current.take_if(|(record, _)| record.epoch != epoch) {
+            self.former_revision = revision;
+        }
         if self.current.is_none() {
             self.confirmed_at = None;
         }
@@ -100,6 +114,19 @@ impl Replica {
         self.arbiter.request_read();
     }
 
+    /// Returns the revision of the latest record of this match that the replica has accepted, or 0.
+    pub fn get_known_revision(&self) -> Revision {
+        self.arbiter
+            .current
+            .as_ref()
+            .map_or(self.arbiter.former_revision, |(_, revision)| *revision)
+    }
+
+    /// Returns whether the arbiter has just answered this host, and is not known to lack the record.
+    pub(super) fn is_arbiter_usable(&self, environment: &impl Environment) -> bool {
+        !self.is_record_lost() && environment.is_arbiter_answering(&self.descriptor)
+    }
+
     /// Reads the record for a transfer of a later epoch. Returns whether this member will probably
     /// retire soon, which it cannot while its host does not reach the arbiter.
     pub(crate) fn request_retirement(&mut self, now: HostTime) -> bool {
@@ -109,7 +136,7 @@ impl Replica {
 
     /// Returns whether other hosts have proved that the record omits this member. A member stays one
     /// in a later epoch only through its own claim.
-    fn is_replaced(&self) -> bool {
+    pub(super) fn is_replaced(&self) -> bool {
         let arbiter = &self.arbiter;
         self.get_peer().is_some()
             && (arbiter.is_dismissed
@@ -124,11 +151,11 @@ impl Replica {
         // The step that follows a futile claim would fork the log of a member that a vote may need.
         let knows_revision = (self.arbiter.current.is_some() || self.epoch == Epoch(0))
             && self.arbiter.reported_epoch <= self.epoch;
-        (knows_revision && context.environment.is_arbiter_answering(&self.descriptor))
+        (knows_revision && self.is_arbiter_usable(context.environment))
             || self.arbiter.require_recent_read(context)
     }
 
-    /// Sends the claim, again if need be, or a requested read.
+    /// Sends the claim, again if need be, or a requested read. While the record is lost, it sends no claim.
     pub(super) fn send_arbiter_request<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -142,13 +169,16 @@ impl Replica {
             return;
         }
         arbiter.request_epoch = Some(self.epoch);
+        arbiter.request_reported_epoch = arbiter.reported_epoch;
         arbiter.is_read_requested = false;
-        context.environment.perform_action(match &arbiter.claim {
-            Some(record) => Action::SwapRecord {
+        let arbiter = &self.arbiter;
+        context.environment.perform_action(match (&arbiter.loss, &arbiter.claim) {
+            (Some(loss), _) => self.choose_restoration(context.now, loss),
+            (None, Some(record)) => Action::SwapRecord {
                 expected: arbiter.current.as_ref().map_or(Revision(0), |(_, revision)| *revision),
                 record: record.clone(),
             },
-            None => Action::ReadRecord,
+            (None, None) => Action::ReadRecord,
         });
     }
 
@@ -160,28 +190,31 @@ impl Replica {
             self.arbiter.write_probe.handle_result(context.now, is_stored);
         }
         let Some(reply) = self.arbiter.reply.take() else { return };
+        let agent = self.identity.host.agent;
         let is_current_request = self.arbiter.request_epoch.take() == Some(self.epoch);
         match reply {
             ArbiterReply::Unavailable => {
                 let delay = (2 * self.arbiter.retry_delay)
                     .clamp(MIN_ARBITER_RETRY_DELAY, MAX_ARBITER_RETRY_DELAY);
                 self.arbiter.retry_delay = delay;
-                self.arbiter.next_request_at =
-                    context.now + delay.mul_f32(0.5 + self.random.f32() / 2.0);
-                self.arbiter.is_read_requested = true;
-                self.arbiter.confirmed_at = None;
+                self.arbiter.delay_read(context.now + delay.mul_f32(0.5 + self.random.f32() / 2.0));
                 // Otherwise the drain would last until this host reaches the arbiter again.
-                if self.is_replaced()
-                    && context.now - *self.arbiter.replaced_at.get_or_insert(context.now)
-                        >= REPLACED_MEMBER_TIMEOUT
-                    && context.environment.is_draining(self.identity.host.agent)
-                {
-                    (self.arbiter.claim, self.arbiter.current) = (None, None);
-                    self.completion = Some(Completion::Retired);
-                }
-                return;
+                return self.retire_if_replaced(context, |it| it.environment.is_draining(agent));
+            }
+            // Nothing is committed before epoch 1.
+            ArbiterReply::RecordLost(_) if matches!(self.role, RoleState::Starting) => {
+                self.arbiter.claim = None;
+                self.completion = Some(Completion::StartFailed(StartFailure::ArbiterUnavailable));
+            }
+            ArbiterReply::RecordLost(revision) => {
+                self.observe_record_loss(context.now, revision, None);
+                return self.retire_if_replaced(context, |_| true);
             }
             ArbiterReply::Found(record, revision) if record.descriptor.id == self.descriptor.id => {
+                if record.is_unverified || (is_current_request && self.is_rolled_back(&record)) {
+                    self.observe_record_loss(context.now, revision, Some(&record));
+                    return self.retire_if_replaced(context, |_| true);
+                }
                 self.observe_record(context, record, revision);
             }
             // The request may predate the first record of this match.
@@ -200,6 +233,30 @@ impl Replica {
             ArbiterReply::Missing => self.arbiter.confirmed_at = Some(context.now),
         }
         self.arbiter.retry_delay = Duration::ZERO;
+        self.is_status_stale |= self.arbiter.loss.take().is_some();
+    }
+
+    /// Returns whether `record` is earlier than one that the arbiter had stored before the request.
+    fn is_rolled_back(&self, record: &MatchRecord) -> bool {
+        // No replica enters the epoch of an end, so the writer of such an end has known an earlier record.
+        let is_refuted_end = record.epoch == self.epoch && record.end.is_some();
+        is_refuted_end || record.epoch < self.epoch.max(self.arbiter.request_reported_epoch)
+    }
+
+    /// Retires a member that has known for `REPLACED_MEMBER_TIMEOUT` that it is replaced, and has got no record.
+    fn retire_if_replaced<E>(
+        &mut self,
+        context: &AdvanceContext<'_, E>,
+        should_retire: impl FnOnce(&AdvanceContext<'_, E>) -> bool,
+    ) {
+        if self.is_replaced()
+            && context.now - *self.arbiter.replaced_at.get_or_insert(context.now)
+                >= REPLACED_MEMBER_TIMEOUT
+            && should_retire(context)
+        {
+            (self.arbiter.claim, self.arbiter.current) = (None, None);
+            self.completion = Some(Completion::Retired);
+        }
     }
 
     /// Tells the host of the replaced primary if the reports of players are the only evidence against it.

@@ -136,7 +136,7 @@ impl Replica {
         let match_time = self.get_match_time(context.now);
         // Either member may continue after a tie, so players may cause a takeover if this one cannot claim.
         let allows_takeover =
-            self.has_won_tied_vote() && !context.environment.is_arbiter_answering(&self.descriptor);
+            self.has_won_tied_vote() && !self.is_arbiter_usable(context.environment);
         let RoleState::Primary(state) = &mut self.role else { return };
         if self.stage.is_sealed() {
             return;

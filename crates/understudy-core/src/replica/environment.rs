@@ -90,8 +90,8 @@ pub struct Prerequisites {
 pub enum Action {
     /// Reads the record of the match. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
     ReadRecord,
-    /// Tests with a write that the arbiter of the match can store a claim. Answer, exactly once:
-    /// `ReplicaEvent::WriteProbed`.
+    /// Tests with a write that the arbiter of the match can store a claim, which it cannot if it has lost data
+    /// after `Replica::get_known_revision`. Answer, exactly once: `ReplicaEvent::WriteProbed`.
     ProbeWrite {
         /// A probe of this host that is in flight serves too, if it was sent at most this long ago.
         max_age: Duration,
@@ -101,6 +101,14 @@ pub enum Action {
         /// The revision of the record of the current epoch.
         expected: Revision,
         /// The record of the next epoch.
+        record: Box<MatchRecord>,
+    },
+    /// Stores the record again that the arbiter has lost, if it supersedes the stored one and the match was not
+    /// removed. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
+    RestoreRecord {
+        /// Nothing may be stored if the arbiter has lost data after this revision.
+        shard_revision: Revision,
+        /// The record.
         record: Box<MatchRecord>,
     },
     /// Answers a file request from the files of this host. Answer: `ReplicaEvent::FileResolved`.
@@ -213,8 +221,11 @@ pub enum TransferProgress {
 pub enum ArbiterReply {
     /// The stored record and its revision.
     Found(Box<MatchRecord>, Revision),
-    /// No record has the name of the match.
+    /// No record has the name of the match. From epoch 1 on, this and the record of another match also mean
+    /// that the match was removed after `Replica::get_known_revision`.
     Missing,
+    /// The match has no record at this revision of its shard, and nothing shows that it was removed.
+    RecordLost(Revision),
     /// The first claim was refused, since a match with this name was removed after the start began.
     NameRemoved,
     /// No answer arrived in time. A compare-and-swap may still take effect.
@@ -224,7 +235,7 @@ pub enum ArbiterReply {
 /// An infrequent input of a replica.
 #[derive(Debug, Clone)]
 pub enum ReplicaEvent {
-    /// Answers `Action::ReadRecord` or `Action::SwapRecord`.
+    /// Answers `Action::ReadRecord`, `Action::SwapRecord` or `Action::RestoreRecord`.
     ArbiterReply(ArbiterReply),
     /// Answers `Action::ProbeWrite`.
     WriteProbed {
@@ -250,7 +261,7 @@ pub enum ReplicaEvent {
     Signal(SignalCommand),
     /// Asks the other member to replace this replica, with a new backup on the named host if any.
     RequestMigration(Option<String>),
-    /// Reads the record, which may have been ended from outside while this host was away.
+    /// Reads the record, which may have been ended from outside or lost, and publishes the status again.
     VerifyRecord,
     /// Withdraws `RequestMigration`.
     CancelMigration,

@@ -34,6 +34,7 @@ mod provisioning;
 mod rack_preference;
 mod reconfiguration;
 mod replay;
+mod restoration;
 mod retained_log;
 mod role;
 mod sequencer;
@@ -392,7 +393,10 @@ impl Replica {
                 let step = self.execution.submitted_step;
                 self.migration_request = Some(MigrationRequest { target_host, step })
             }
-            ReplicaEvent::VerifyRecord => self.request_record(),
+            ReplicaEvent::VerifyRecord => {
+                self.request_record();
+                self.is_status_stale = true;
+            }
             ReplicaEvent::CancelMigration => self.migration_request = None,
         }
     }

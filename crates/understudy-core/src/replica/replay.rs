@@ -216,7 +216,7 @@ impl Replica {
         };
         let is_awaiting_arbiter = self.stage.get_decision_time().is_some()
             && (self.arbiter.write_probe.is_unconfirmed()
-                || !context.environment.is_arbiter_answering(&self.descriptor));
+                || !self.is_arbiter_usable(context.environment));
         let backlog_limits = self.sessions.get_host_limits();
         let mut acknowledge =
             |replay: &Replay, upstream: &mut Upstream, member: &Member, is_candidate, version| {

@@ -350,7 +350,7 @@ impl Cluster {
 
     fn perform_action(&mut self, slot: &mut Slot, action: Action) -> Option<ReplicaEvent> {
         Some(match action {
-            Action::ReadRecord => self.read_record(),
+            Action::ReadRecord | Action::RestoreRecord { .. } => self.read_record(),
             Action::ProbeWrite { .. } => ReplicaEvent::WriteProbed { is_stored: true },
             Action::SwapRecord { expected, mut record } => {
                 record.end.iter_mut().for_each(|end| end.copy_hosts.extend(self.copy_host.clone()));

@@ -35,6 +35,9 @@ pub enum MatchState {
     Protected,
     /// A member is unavailable. The match sends no output until it has a new backup.
     Recovering,
+    /// The arbiter has lost data, and no primary has confirmed the record since. The match may play, but
+    /// cannot fail over.
+    Unverified,
     /// The program has ended.
     Ended,
     /// Both members are gone.

@@ -1,11 +1,19 @@
 //! The order of the records that compete for a name after the arbiter has lost data.
 
-use super::MatchRecord;
+use super::{MatchEnd, MatchOutcome, MatchRecord};
+use crate::time::WallTime;
 
 impl MatchRecord {
     /// Returns whether the record has no end, and claims may replace it.
     pub fn is_active(&self) -> bool {
         self.end.is_none() && !self.is_unverified
+    }
+
+    /// Returns the successor of this record which says that the match is lost, for `reason`.
+    pub fn create_loss(&self, reason: String, ended_at: WallTime) -> Self {
+        let end =
+            MatchEnd { loss_reason: Some(reason), ..MatchEnd::new(MatchOutcome::Lost, ended_at) };
+        Self { epoch: self.epoch.get_next(), end: Some(end), is_unverified: false, ..self.clone() }
     }
 
     /// Returns whether a restoration of this record replaces `stored`, which has the same name.
@@ -29,8 +37,7 @@ impl MatchRecord {
 mod tests {
     use super::*;
     use crate::ids::{Epoch, MatchId};
-    use crate::records::{MatchEnd, MatchOutcome, StoredRecord};
-    use crate::time::WallTime;
+    use crate::records::StoredRecord;
 
     const RECORD: &[u8] = br#"{"version":1,"value":[
         [1,"duel",[["udp",7000]],{},"ab",2,true,false,3],2,

@@ -22,6 +22,18 @@ fn count_close_pairs(record: &MatchRecord) -> [usize; 2] {
 }
 
 impl World {
+    /// Checks a `record` that a primary stores again. An end may follow it in `history`, which the members then
+    /// record again.
+    pub fn check_restoration(
+        &self,
+        history: &[MatchRecord],
+        record: &MatchRecord,
+    ) -> Result<(), Violation> {
+        let latest = history.iter().rfind(|record| record.end.is_none());
+        check!(latest == Some(record), OrderedEpochs, "{record:?} is restored after {latest:?}");
+        Ok(())
+    }
+
     /// Checks a `record` that the arbiter is about to store.
     pub fn check_claim(
         &mut self,

@@ -86,6 +86,7 @@ impl World {
         let history = &state.history;
         record.end.is_none()
             && self.arbiter.read_only_until.max(state.drifts_until) <= self.now
+            && !self.arbiter.data_loss.is_awaiting_operator(self.now, match_index)
             && !self.has_impaired_path(&self.list_used_hosts(match_index))
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())

@@ -1,6 +1,7 @@
 //! Runs the production core under generated faults and known races, and verifies the checkers.
 
 mod aborts;
+mod arbiter_data_loss;
 mod arbiter_outages;
 mod copies;
 mod defects;

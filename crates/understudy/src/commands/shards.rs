@@ -1,11 +1,12 @@
-//! `understudy cluster add-shard` and `list-shards`. They reach etcd as an agent does, so they also
-//! work before any agent runs.
+//! The commands of `understudy cluster` that change the arbiter. They reach it as an agent does, so they
+//! also work while no agent does.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use understudy_arbiter::Arbiter;
+use anyhow::{Result, bail};
+use understudy_arbiter::{Arbiter, ListOptions};
 use understudy_operator::AgentConfig;
+use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::records::MatchRecord;
 
 use super::cluster::parse_url;
@@ -24,6 +25,20 @@ pub enum ShardCommand {
     },
     /// Print the index and the member URLs of each etcd cluster of the arbiter
     ListShards(ArbiterLocation),
+    /// Make running agents use the new etcd clusters that have taken the addresses of lost ones
+    AdoptEtcd(ArbiterLocation),
+    /// Decide the unverified matches that a data loss of the arbiter has left
+    ///
+    /// A match of which a member has reported continues from its latest reported epoch. Any other is recorded
+    /// as lost. First make sure that every host reaches the arbiter or is powered off, since a later epoch
+    /// could still run on it.
+    AcceptRecords {
+        #[command(flatten)]
+        arbiter: ArbiterLocation,
+        /// The matches; by default all unverified ones
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -56,7 +71,37 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
             let shards = arbiter.connect_client().await?.list_shards().await?;
             shards.iter().enumerate().try_for_each(|(index, urls)| print_shard(index, urls))
         }
+        ShardCommand::AdoptEtcd(location) => {
+            let config = AgentConfig::load_file(&location.agent_config)?;
+            let credentials = HostCredentials::load_files(&config.credentials_directory)?;
+            let arbiter =
+                understudy_agent::service::connect_arbiter(&config, &credentials, None).await?;
+            arbiter.adopt_shards().await?;
+            let shards = arbiter.list_shards().await?;
+            shards.iter().enumerate().try_for_each(|(index, urls)| print_shard(index, urls))
+        }
+        ShardCommand::AcceptRecords { arbiter, names } => {
+            accept_records(&arbiter.connect_client().await?, &names).await
+        }
     }
+}
+
+async fn accept_records(arbiter: &Arbiter, names: &[String]) -> Result<()> {
+    let mut records = arbiter.list_records::<MatchRecord>(ListOptions::default()).await?.records;
+    records
+        .retain(|(name, it)| it.value.is_unverified && (names.is_empty() || names.contains(name)));
+    arbiter.require_complete_records()?;
+    if let Some(name) = names.iter().find(|name| records.iter().all(|(other, _)| other != *name)) {
+        bail!("no unverified match is named {name}");
+    }
+    for (name, record) in records {
+        let decision = match arbiter.accept_unverified_record(record).await? {
+            Some(record) if record.is_active() => format!("continues from epoch {}", record.epoch),
+            _ => "is over".into(),
+        };
+        print_line(format!("{name} {decision}"))?;
+    }
+    Ok(())
 }
 
 fn print_shard(shard_index: usize, endpoints: &[String]) -> Result<()> {

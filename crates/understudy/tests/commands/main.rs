@@ -3,6 +3,7 @@
 mod aborted_results;
 mod api;
 mod api_limits;
+mod arbiter_data_loss;
 mod arbiter_partition;
 mod browser;
 mod classes;

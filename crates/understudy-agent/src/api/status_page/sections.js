@@ -2,7 +2,7 @@
 
 import { createElement, setKey } from "./dom.js";
 
-const MATCH_STATES = ["starting", "protected", "recovering", "ended", "lost"];
+const MATCH_STATES = ["starting", "protected", "recovering", "unverified", "ended", "lost"];
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "short", timeStyle: "medium" });

@@ -58,7 +58,8 @@ fn should_retry(error: &ClientError, answered_at: &mut Instant, now: Instant) ->
 pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<()> {
     // The id keeps the output of a later match with the same name from being appended.
     let MatchInfo { id, state, .. } = client.get_match(&arguments.name).await?.summary;
-    let is_running = matches!(state, MatchState::Protected | MatchState::Recovering);
+    let is_running =
+        matches!(state, MatchState::Protected | MatchState::Recovering | MatchState::Unverified);
     // A running match may produce output faster than it is printed.
     let mut end_offset = None;
     let mut query = LogsQuery { offset: arguments.offset, wait: arguments.follow, id: Some(id) };

@@ -1,0 +1,195 @@
+//! The identity of the content of a store, and the proof that the store has lost no write.
+//!
+//! A store that is emptied or rolled back issues its revisions again, so a revision alone proves nothing.
+//!
+//! - The key `content` holds a base, which a client adds to each revision of the store.
+//! - Each agent has a witness key, which it writes with its other writes. No other client writes it.
+//! - Each request has a [`Guard`], which holds if `content` is unchanged and the witness is no older than its
+//!   latest confirmed write. Only a request whose guard holds writes the witness, so the guard stays false in a
+//!   rolled-back store, however far its revisions advance.
+//! - A client whose guard fails replaces `content`, with a base above every earlier revision. That fails the
+//!   guards of all other clients, also of those that have lost no write.
+//!
+//! So the revisions that leave this module never repeat, and each belongs to one [`Content`].
+
+mod guarded_backend;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, RwLock};
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use understudy_protocol::ids::Revision;
+use understudy_protocol::records::StoredRecord;
+use understudy_protocol::time::WallTime;
+
+pub(crate) use self::guarded_backend::GuardedBackend;
+use crate::request::{Condition, Entry};
+
+pub(crate) const CONTENT_KEY: &str = "content";
+pub(crate) const WITNESS_KEY_PREFIX: &str = "witnesses/";
+
+/// The distance between the highest revision that a client knows and the next base. It covers the lost
+/// revisions that the client has not seen.
+const BASE_MARGIN: u64 = 1 << 32;
+
+/// What distinguishes the client of an agent from the others.
+#[derive(Debug, Clone)]
+pub struct ClientIdentity {
+    /// The name of the host. With it, the client detects the loss of any of its writes.
+    pub host_name: Option<String>,
+    /// A number that only the clients of this fleet know. They follow their endpoints to another etcd
+    /// cluster once one of them has stored it there.
+    pub fleet_id: u128,
+}
+
+impl ClientIdentity {
+    pub(crate) fn format_fleet_key(&self) -> String {
+        format!("fleets/{:032x}", self.fleet_id)
+    }
+}
+
+/// The value of [`CONTENT_KEY`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct ContentRecord {
+    base_revision: u64,
+    /// When a client found that the preceding content was lost or rolled back.
+    lost_at: Option<WallTime>,
+}
+
+impl StoredRecord for ContentRecord {
+    const KEY_PREFIX: &'static str = CONTENT_KEY;
+}
+
+impl ContentRecord {
+    /// Returns the content that follows one which has reached `lost_revision`, or the first if that is `None`.
+    /// A store issues less than one revision a microsecond, so the clock gives a higher base even to a client that
+    /// knows nothing of the earlier contents.
+    fn new(lost_revision: Option<u64>) -> Self {
+        let now = WallTime::from(SystemTime::now());
+        Self {
+            base_revision: (now.0 / 1000).max(lost_revision.unwrap_or(0) + BASE_MARGIN),
+            lost_at: lost_revision.map(|_| now),
+        }
+    }
+}
+
+/// The conditions under which a store executes a request. Its revisions have no base.
+pub(crate) struct Guard {
+    /// The value that [`CONTENT_KEY`] must have.
+    pub content_value: Vec<u8>,
+    /// The revision of that value. A store that was emptied can give it to another one.
+    pub content_revision: Revision,
+    pub witness_key: Option<String>,
+    witness_revision: AtomicU64,
+}
+
+impl Guard {
+    /// Returns the least revision that `witness_key` must have. A backend reads it for each transmission.
+    pub(crate) fn get_witness_revision(&self) -> Revision {
+        Revision(self.witness_revision.load(Ordering::Acquire))
+    }
+
+    pub(crate) fn record_witness_write(&self, revision: Revision) {
+        self.witness_revision.fetch_max(revision.0, Ordering::AcqRel);
+    }
+}
+
+/// One history of a store, within which no write is lost.
+pub(crate) struct Content {
+    record: ContentRecord,
+    guard: Guard,
+    /// The highest revision of the store in any response, without the base.
+    store_revision: AtomicU64,
+}
+
+impl Content {
+    fn new(stored: Entry, record: ContentRecord, witness_key: Option<String>) -> Self {
+        let guard = Guard {
+            content_value: stored.value,
+            content_revision: stored.revision,
+            witness_key,
+            witness_revision: AtomicU64::new(0),
+        };
+        Self { record, guard, store_revision: AtomicU64::new(stored.revision.0) }
+    }
+
+    pub(crate) fn get_loss_time(&self) -> Option<WallTime> {
+        self.record.lost_at
+    }
+
+    /// Returns the highest revision that this client has seen.
+    pub(crate) fn get_observed_revision(&self) -> Revision {
+        self.add_base(Revision(self.store_revision.load(Ordering::Acquire)))
+    }
+
+    /// Returns whether a client of this content has reported `revision`, or one of a later content.
+    pub(crate) fn contains_revision(&self, revision: Revision) -> bool {
+        revision.0 > self.record.base_revision
+    }
+
+    /// Returns the revision up to which entries are from before the latest data loss, or 0 if there was none.
+    pub(crate) fn get_loss_revision(&self) -> Revision {
+        self.record.lost_at.map_or(Revision(0), |_| self.add_base(self.guard.content_revision))
+    }
+
+    fn add_base(&self, revision: Revision) -> Revision {
+        Revision(self.record.base_revision + revision.0)
+    }
+
+    /// A revision of an earlier content becomes 0.
+    fn subtract_base(&self, revision: Revision) -> Revision {
+        Revision(revision.0.saturating_sub(self.record.base_revision))
+    }
+
+    fn encode_condition(&self, condition: &mut Condition) {
+        match condition {
+            Condition::Equal { revision: Revision(0), .. } => {}
+            Condition::Equal { revision, .. } if !self.contains_revision(*revision) => {
+                *revision = Revision(u64::MAX)
+            }
+            Condition::Equal { revision, .. } | Condition::AtMost { revision, .. } => {
+                *revision = self.subtract_base(*revision)
+            }
+        }
+    }
+
+    fn decode_entry(&self, entry: &mut Entry) {
+        entry.revision = self.add_base(entry.revision);
+        entry.predates_loss = entry.revision <= self.get_loss_revision();
+    }
+}
+
+/// What a client knows of the content of one shard. It outlives a change of the endpoints.
+pub(crate) struct ContentTracker {
+    identity: Option<ClientIdentity>,
+    current: RwLock<Option<Arc<Content>>>,
+    /// Admits one replacement of `current` at a time.
+    update_lock: tokio::sync::Mutex<()>,
+    /// Notified after each replacement. The shards of a client share it.
+    changes: watch::Sender<()>,
+}
+
+impl ContentTracker {
+    pub(crate) fn new(identity: Option<ClientIdentity>, changes: watch::Sender<()>) -> Self {
+        Self { identity, current: RwLock::default(), update_lock: Default::default(), changes }
+    }
+
+    pub(crate) fn get_identity(&self) -> Option<&ClientIdentity> {
+        self.identity.as_ref()
+    }
+
+    /// Returns `None` until the store has answered.
+    pub(crate) fn get_content(&self) -> Option<Arc<Content>> {
+        self.current.read().unwrap().clone()
+    }
+
+    pub(crate) fn has_witness(&self) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.host_name.is_some())
+    }
+
+    fn format_witness_key(&self) -> Option<String> {
+        Some(format!("{WITNESS_KEY_PREFIX}{}", self.identity.as_ref()?.host_name.as_ref()?))
+    }
+}
