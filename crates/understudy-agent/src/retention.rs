@@ -13,6 +13,7 @@ use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_results::MatchCopy;
 
 use crate::api::ApiState;
+use crate::clock::read_wall_time;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
 use crate::match_history::HistoryArchive;
@@ -178,6 +179,7 @@ impl Sweeper {
                     delete_status(arbiter, match_id, name).await?;
                     arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
                 }
+                None if self.may_have_lost_record(match_id, name).await? => return Ok(()),
                 None => delete_status(arbiter, match_id, name).await?,
             }
         } else if !is_expired {
@@ -198,7 +200,22 @@ impl Sweeper {
         }
         // A match that still names this host may be lost.
         let own_name = &self.host.identity.name;
-        Ok(record.list_members().any(|member| member.host.name == *own_name))
+        Ok(record.is_unverified
+            || record.list_members().any(|member| member.host.name == *own_name))
+    }
+
+    /// Returns whether a data loss of the arbiter within the retention time may explain a missing record.
+    async fn may_have_lost_record(
+        &self,
+        match_id: MatchId,
+        name: &str,
+    ) -> Result<bool, ArbiterError> {
+        let arbiter = &self.host.arbiter;
+        Ok(arbiter
+            .find_data_loss_time()
+            .is_some_and(|time| read_wall_time() - time < self.retention)
+            && !self.api.expiry.is_removed(match_id)
+            && !arbiter.is_removal_proven::<MatchRecord>(name).await?)
     }
 }
 

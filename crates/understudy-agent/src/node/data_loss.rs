@@ -25,6 +25,13 @@ impl Node {
         while has_failed || losses.changed().await.is_ok() {
             losses.mark_unchanged();
             self.host.membership.renew_registration();
+            // The reconciler restores the records of ended matches.
+            let results = self.get_results();
+            results
+                .store
+                .list_copies()
+                .iter()
+                .for_each(|copy| results.request_reconciliation(copy.get_id()));
             let ((), result) = tokio::join!(verify_members(), restore_shards(&arbiter));
             has_failed = result.is_err();
             match result {

@@ -21,8 +21,12 @@ impl MatchRecord {
     /// Only a primary that has shown its epoch to be the latest restores an active record. Any member
     /// may restore an unverified one, and anybody an end that was once stored.
     pub fn supersedes_record(&self, stored: &Self) -> bool {
-        // An end has the epoch after the last one that its writer knew. A member in that epoch refutes it.
-        let get_rank = |record: &Self| (record.epoch, record.end.is_none(), record.is_active());
+        // An end has the epoch after the last one that its writer knew. A member in that epoch refutes it,
+        // and the end that a member has recorded refutes a loss.
+        let get_rank = |record: &Self| {
+            let is_lost = record.end.as_ref().is_some_and(|end| end.outcome == MatchOutcome::Lost);
+            (record.epoch, record.end.is_none(), record.is_active(), !is_lost)
+        };
         if self.descriptor.id == stored.descriptor.id {
             get_rank(self) > get_rank(stored)
         } else if self.is_active() && stored.is_unverified {

@@ -88,6 +88,14 @@ fn wait_for_listing(cluster: &TestCluster, expected: &[[&str; 2]]) {
     wait_until(has_states, TIMEOUT);
 }
 
+/// Returns once the copy of the results on host-1 has the record with the end.
+fn stop_match(cluster: &TestCluster, name: &str) {
+    let id = cluster.read_json(&format!("match stop {name}"))["id"].clone();
+    let path =
+        cluster.get_path(format!("cluster/hosts/host-1/state/results/{}/record", get_text(&id)));
+    wait_until(|| path.exists(), TIMEOUT);
+}
+
 /// Returns the body and the status code of the response of host-1.
 fn request_page(cluster: &TestCluster, path: &str) -> String {
     expect_success(&mut create_curl_command(cluster, &format!("GET {path}"), "none"))
@@ -96,13 +104,16 @@ fn request_page(cluster: &TestCluster, path: &str) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_match_plays_on_and_fails_over_after_a_new_etcd_cluster_is_adopted() {
     let (mut etcd, cluster, mut player) = start_cluster().await;
+    cluster.start_match("over", "--primary-host host-1");
+    stop_match(&cluster, "over");
     etcd.add_flags(&["--initial-cluster-token=new"]);
     etcd.replace_data(None).await.unwrap();
     cluster.expect_failure("match show one", "cluster adopt-etcd");
     player.increment_count();
 
     cluster.run_command(&format!("cluster adopt-etcd {AGENT_CONFIG}"));
-    wait_for_listing(&cluster, &[["one", "protected"]]);
+    wait_for_listing(&cluster, &[["one", "protected"], ["over", "ended"]]);
+    assert!(cluster.run_command("match logs over").ends_with("end\n"));
     player.increment_count();
     assert!(request_page(&cluster, "/readyz").ends_with("200"));
     assert!(!request_page(&cluster, "/metrics").contains("data_loss_timestamp_seconds 0\n"));
@@ -113,11 +124,13 @@ async fn a_match_plays_on_and_fails_over_after_a_new_etcd_cluster_is_adopted() {
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confirms() {
     let (mut etcd, cluster, mut player) = start_cluster().await;
-    cluster.start_match("over", "");
+    cluster.start_match("over", "--primary-host host-1");
+    cluster.start_match("removed", "");
     let backup = TempDir::new().unwrap();
     etcd.back_up_data(backup.path()).await.unwrap();
-    cluster.run_command("match stop over");
-    cluster.run_command("match remove over");
+    stop_match(&cluster, "over");
+    cluster.run_command("match stop removed");
+    cluster.run_command("match remove removed");
     cluster.run_command("match migrate one --from host-3");
     let before = cluster.get_match("one");
     let members = [get_text(&before["primary"]), get_text(&before["backup"])];
@@ -128,13 +141,20 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
     cluster.signal_host("host-2", Signal::KILL);
     etcd.replace_data(Some(backup.path())).await.unwrap();
     wait_until(|| request_page(&cluster, "/readyz").contains("lacks the record"), TIMEOUT);
-    wait_for_listing(&cluster, &[["one", "unverified"], ["over", "unverified"]]);
+    wait_for_listing(
+        &cluster,
+        &[["one", "unverified"], ["over", "ended"], ["removed", "unverified"]],
+    );
     assert_eq!(cluster.get_match("one")["epoch"], before["epoch"]);
     assert!(request_page(&cluster, "/metrics").contains("understudy_unrecorded_members 1\n"));
 
     let decisions = cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
-    assert_eq!(decisions, format!("one continues from epoch {}\nover is over\n", before["epoch"]));
+    assert_eq!(
+        decisions,
+        format!("one continues from epoch {}\nremoved is over\n", before["epoch"])
+    );
     player.increment_count();
-    wait_for_listing(&cluster, &[["one", "protected"], ["over", "lost"]]);
+    wait_for_listing(&cluster, &[["one", "protected"], ["over", "ended"], ["removed", "lost"]]);
+    cluster.run_command("match files over --output-dir files");
     assert!(request_page(&cluster, "/readyz").ends_with("200"));
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use understudy_core::detector::PeerHealth;
 use understudy_operator::api::ErrorCode;
-use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::ids::{AgentId, MatchId, Revision};
 use understudy_protocol::records::{MatchRecord, StoredRecord};
 use understudy_results::{Goal, MatchCopy, Stream, list_holders};
 
@@ -219,15 +219,41 @@ impl ApiState {
         outcome
     }
 
+    /// Stores the end in `copy` again, if the arbiter has lost it.
+    async fn restore_ended_record(&self, copy: &Arc<MatchCopy>) -> ApiResult<()> {
+        if self.arbiter.find_data_loss_time().is_none() || self.expiry.is_removed(copy.get_id()) {
+            return Ok(());
+        }
+        let bytes = self
+            .node
+            .get_results()
+            .run_operation(copy, FILE_TIMEOUT, |copy, _| copy.read_record())
+            .await;
+        // The reconciler repairs a copy that cannot be read.
+        if let Some(record) =
+            bytes.ok().flatten().and_then(|it| MatchRecord::decode_record(&it).ok())
+        {
+            let arbiter = self.arbiter.create_advisory_client();
+            let shard_revision = arbiter.get_shard_revision(record.descriptor.arbiter_shard);
+            arbiter.restore_match_record(shard_revision, Revision(0), &record).await?;
+        }
+        Ok(())
+    }
+
     async fn replicate_copy(self: &Arc<Self>, copy: &Arc<MatchCopy>) -> ApiResult<Outcome> {
         let (results, match_id) = (self.node.get_results(), copy.get_id());
         let settled_outcome = Outcome { is_settled: true, holders: Vec::new() };
         // Without its name, the match is left to the other holders.
         let Some(name) = results.find_name(copy).await? else { return Ok(settled_outcome) };
+        self.restore_ended_record(copy).await?;
         let view = match self.read_match(&name, Some(&match_id.to_string())).await {
             Err(error) if error.has_code(ErrorCode::NotFound) => {
-                results.exports.discard_exports(match_id);
-                copy.discard_buffers();
+                if self.expiry.is_removed(match_id)
+                    || self.arbiter.is_removal_proven::<MatchRecord>(&name).await?
+                {
+                    results.exports.discard_exports(match_id);
+                    copy.discard_buffers();
+                }
                 return Ok(settled_outcome);
             }
             result => result?,
