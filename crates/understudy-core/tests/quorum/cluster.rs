@@ -277,6 +277,8 @@ impl Cluster {
                 return self.execute_request(host, replica, request, &digests);
             }
             Event::ArbiterReply(replica, reply) => {
+                let reply =
+                    if self.is_arbiter_reachable(host) { reply } else { ArbiterReply::Unavailable };
                 self.trace_event(|| format!("{} gets {}", replica.0, describe_reply(&reply)));
                 let Some(index) = self.find_index(replica) else { return };
                 self.replicas[index].node.handle_arbiter_reply(now, reply);

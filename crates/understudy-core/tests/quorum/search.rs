@@ -212,12 +212,54 @@ fn inject_early_takeovers(cluster: &mut Cluster, random: &mut fastrand::Rng) {
     }
 }
 
+/// Causes a write of the record, and hides its outcome from the primary during partitions and takeovers.
+fn inject_faults_at_writes(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    cluster.run_until(RECOVERY_TIMEOUT, Cluster::is_settled);
+    for _ in 0..random.u32(1..5) {
+        let write_count = cluster.arbiter.write_count;
+        let faults = [
+            Fault::Pause,
+            Fault::Pause,
+            Fault::Departure(Departure::Eviction),
+            Fault::Takeover,
+            Fault::ArbiterDataLoss,
+            Fault::Stop,
+        ];
+        let fault = random.choice(faults).unwrap();
+        for _ in 0..random.u32(1..=2) {
+            cluster.inject_fault(
+                choose_host(cluster, random),
+                fault.clone(),
+                random.u64(60..200) * MILLISECOND,
+            );
+        }
+        for _ in 0..random.u32(..400) {
+            if cluster.arbiter.write_count == write_count {
+                cluster.run_for(MILLISECOND / 2);
+            }
+        }
+        let primary_host = cluster.find_primary().map_or(0, |it| it.host);
+        if random.u32(..4) > 0 {
+            cluster.inject_fault(primary_host, Fault::ArbiterCut, random.u64(..SECOND));
+        }
+        // Each side of the partition is connected.
+        let (mask, duration) = (random.u32(..), random.u64(..SECOND));
+        for host in (0..cluster.parameters.host_count).filter(|host| mask & 1 << host == 0) {
+            cluster.inject_fault(host, Fault::Cut(mask, mask), duration);
+        }
+        cluster.run_for(random.u64(..400 * MILLISECOND) >> random.u32(..5));
+        cluster.inject_fault(choose_host(cluster, random), Fault::Takeover, 0);
+        cluster.run_for(random.u64(..400 * MILLISECOND) >> random.u32(..5));
+    }
+}
+
 /// A way to inject faults, and whether the match must survive them.
 type Schedule = (fn(&mut Cluster, &mut fastrand::Rng), bool);
 
 const DOUBLE_CRASH: Schedule = (inject_double_crash, true);
 const MINORITY_DAMAGE: Schedule = (inject_minority_damage, true);
 const EARLY_TAKEOVERS: Schedule = (inject_early_takeovers, false);
+const FAULTS_AT_WRITES: Schedule = (inject_faults_at_writes, false);
 const ANY_FAULTS: Schedule = (inject_any_faults, false);
 
 fn run_seed(
@@ -243,10 +285,11 @@ fn get_seeds(default_seeds: Range<u64>) -> Range<u64> {
 #[test]
 fn random_faults_violate_no_promise() {
     let (mut outcome_counts, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
-    for seed in get_seeds(0..600) {
-        let schedule = *[DOUBLE_CRASH, MINORITY_DAMAGE, EARLY_TAKEOVERS]
-            .get(seed as usize % 8)
-            .unwrap_or(&ANY_FAULTS);
+    for seed in get_seeds(0..1_000) {
+        let schedule =
+            *[DOUBLE_CRASH, MINORITY_DAMAGE, EARLY_TAKEOVERS, FAULTS_AT_WRITES, FAULTS_AT_WRITES]
+                .get(seed as usize % 8)
+                .unwrap_or(&ANY_FAULTS);
         match catch_unwind(|| run_seed(seed, schedule, None)) {
             Ok(Ok(outcome)) => *outcome_counts.entry(outcome).or_default() += 1,
             Ok(Err(violation)) => failures.push(format!("seed {seed}: {violation:?}")),
