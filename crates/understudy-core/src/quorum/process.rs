@@ -169,6 +169,7 @@ impl Process {
             digest: self.get_latest_digest(),
             program_state: self.history.program_state,
             preempted_step: self.preempted_step,
+            checked_offset: self.checked_offset,
             reproduced_offset: self.reproduced_offset,
             memory_digest: self.history.memory_digests.back().map(|it| (it.step, it.digest)),
             certification_position: self.certification_position,

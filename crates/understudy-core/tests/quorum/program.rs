@@ -68,7 +68,10 @@ impl Program {
         if self.is_damaged[0] {
             self.damaged_step.get_or_insert(self.step);
         }
-        let digest = combine_hashes(self.get_digest(self.step - 1), self.slices[0]);
+        let digest = combine_hashes(
+            self.get_digest(self.step - 1),
+            self.slices[0] ^ (self.state as u64) << 62,
+        );
         self.digests.push(digest);
         let digest = OutputDigest(u128::from(digest).to_le_bytes());
         StepResult { digest, program_state: self.state, ..result }

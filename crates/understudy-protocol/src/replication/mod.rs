@@ -326,6 +326,8 @@ pub struct ProcessReport {
     pub program_state: ProgramState,
     /// The first step that was preempted at a point which no other process can reproduce.
     pub preempted_step: Option<Step>,
+    /// The offset up to which its results have been compared with the digest entries.
+    pub checked_offset: u64,
     /// The end of the last digest entry that the process has reproduced, whichever verifier it names.
     pub reproduced_offset: u64,
     /// The step of the latest memory digest, and the chained hash of all memory digests up to it.

@@ -106,9 +106,9 @@ impl Progress {
     /// Returns whether its process has reproduced `digest`, or `None` if it has yet to try.
     pub(super) fn check_digest(&self, digest: Option<LoggedDigest>) -> Option<bool> {
         let process = self.get_matched_process()?;
-        let Some(LoggedDigest { position, entry }) = digest else { return Some(true) };
-        let has_tried = self.acknowledged_offset >= position.offset && process.step >= entry.step;
-        has_tried.then_some(process.reproduced_offset >= position.offset)
+        let Some(LoggedDigest { position, .. }) = digest else { return Some(true) };
+        (process.checked_offset >= position.offset)
+            .then_some(process.reproduced_offset >= position.offset)
     }
 }
 

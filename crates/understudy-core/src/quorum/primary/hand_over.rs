@@ -11,7 +11,9 @@ use super::progress::{Condition, Progress};
 use super::{Authority, Primary};
 use crate::quorum::environment::Environment;
 use crate::quorum::state::ReplicaState;
-use crate::quorum::timers::{MIN_SLOW_EPOCH_DURATION, QUORUM_TIMEOUT, SILENCE_TIMEOUT};
+use crate::quorum::timers::{
+    KEEPALIVE_INTERVAL, MIN_SLOW_EPOCH_DURATION, QUORUM_TIMEOUT, SILENCE_TIMEOUT,
+};
 
 /// Sums the delays that the primary alone has caused, and forgets a quarter of the elapsed time.
 #[derive(Debug, Default)]
@@ -140,7 +142,8 @@ impl Primary {
             return None;
         } else if has_lasted(self.frozen_since, QUORUM_TIMEOUT) {
             TakeoverCause::QuorumUnavailable
-        } else if state.departure.is_some() {
+        } else if state.departure.is_some() && now - self.started_at >= 2 * KEEPALIVE_INTERVAL {
+            // By now each follower that leaves too has said so.
             TakeoverCause::Departure
         } else if self.slowness.is_slow(now) && now - self.started_at >= MIN_SLOW_EPOCH_DURATION {
             TakeoverCause::PrimarySlow
