@@ -33,6 +33,8 @@ pub enum Fault {
     ArbiterDataLoss,
     Exit,
     Stop,
+    /// All requests for a stop are withdrawn.
+    StopWithdrawal,
 }
 
 /// A broken rule, which is simulated outside the node.
@@ -136,6 +138,9 @@ impl Cluster {
             Fault::ArbiterDataLoss => {
                 self.arbiter.lose_content();
                 self.replicas.iter_mut().for_each(|replica| replica.node.request_record());
+            }
+            Fault::StopWithdrawal => {
+                self.replicas.iter_mut().for_each(|it| it.node.set_end_request(local_now, false))
             }
             Fault::Exit => self.next_operation = Some(Operation::Exit),
             Fault::Stop => {

@@ -8,5 +8,6 @@ mod driver;
 mod faults;
 mod network;
 mod program;
+mod races;
 mod scenarios;
 mod search;

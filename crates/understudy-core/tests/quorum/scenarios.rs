@@ -9,13 +9,13 @@ use crate::driver::TICK_INTERVAL;
 use crate::faults::Fault;
 use crate::network::{FAILURE_TIMEOUT, MILLISECOND, SECOND, get_host_index};
 
-const FOREVER: u64 = 10_000 * SECOND;
+pub const FOREVER: u64 = 10_000 * SECOND;
 
 /// One tick and the failure timeout, then a claim of up to 15 ms and the seal.
 const TAKEOVER_FREEZE: u64 = TICK_INTERVAL + FAILURE_TIMEOUT + 20 * MILLISECOND;
 
 /// Runs `scenario` under several seeds on a settled match, and checks that no promise is violated.
-fn run_scenario(member_count: usize, scenario: impl Fn(&mut Cluster)) {
+pub fn run_scenario(member_count: usize, scenario: impl Fn(&mut Cluster)) {
     for seed in 0..20 {
         println!("seed {seed}");
         let mut cluster = Cluster::new(seed, Parameters { member_count, ..Parameters::default() });
@@ -29,7 +29,7 @@ fn run_scenario(member_count: usize, scenario: impl Fn(&mut Cluster)) {
 }
 
 #[track_caller]
-fn wait_until_settled(cluster: &mut Cluster, timeout: u64) {
+pub fn wait_until_settled(cluster: &mut Cluster, timeout: u64) {
     assert!(cluster.run_until(timeout, Cluster::is_settled), "{:?}", cluster.checker.violation);
 }
 
@@ -40,12 +40,12 @@ fn assert_freeze(cluster: &Cluster, limit: u64) {
     assert!(freeze <= limit);
 }
 
-fn get_record(cluster: &Cluster) -> &Configuration {
+pub fn get_record(cluster: &Cluster) -> &Configuration {
     cluster.arbiter.get_configuration().unwrap()
 }
 
 /// Returns the hosts of the primary, the backup and the lazy followers.
-fn list_hosts(cluster: &Cluster) -> Vec<usize> {
+pub fn list_hosts(cluster: &Cluster) -> Vec<usize> {
     let backup = cluster.find_primary().unwrap().node.get_backup();
     let mut members = get_record(cluster).members.clone();
     members[1..].sort_by_key(|member| Some(member.replica) != backup);
@@ -53,7 +53,7 @@ fn list_hosts(cluster: &Cluster) -> Vec<usize> {
 }
 
 /// Injects `fault` into the member at `index` of `list_hosts`, and returns its host.
-fn inject_fault(cluster: &mut Cluster, index: usize, fault: Fault, duration: u64) -> usize {
+pub fn inject_fault(cluster: &mut Cluster, index: usize, fault: Fault, duration: u64) -> usize {
     let host = list_hosts(cluster)[index];
     cluster.inject_fault(host, fault, duration);
     host

@@ -207,6 +207,10 @@ fn inject_early_takeovers(cluster: &mut Cluster, random: &mut fastrand::Rng) {
             Fault::Cut(mask, mask),
             random.u64(..SECOND) >> random.u32(..8),
         );
+        // The claimant then waits for no other member.
+        if random.bool() {
+            cluster.inject_fault(host, Fault::FalseVerdict, random.u64(..100 * MILLISECOND));
+        }
         cluster.inject_fault(host, Fault::Takeover, 0);
         cluster.run_for(random.u64(..200 * MILLISECOND) >> random.u32(..6));
     }
@@ -241,6 +245,9 @@ fn inject_faults_at_writes(cluster: &mut Cluster, random: &mut fastrand::Rng) {
         let primary_host = cluster.find_primary().map_or(0, |it| it.host);
         if random.u32(..4) > 0 {
             cluster.inject_fault(primary_host, Fault::ArbiterCut, random.u64(..SECOND));
+        }
+        if random.bool() {
+            cluster.inject_fault(primary_host, Fault::StopWithdrawal, 0);
         }
         // Each side of the partition is connected.
         let (mask, duration) = (random.u32(..), random.u64(..SECOND));
