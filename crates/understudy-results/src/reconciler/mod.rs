@@ -1,15 +1,18 @@
 //! The one procedure by which results are copied: for a download, a repair, a drain and an exit.
 //!
 //! 1. Ask the holders for their inventories. If together they lack a part, ask every host.
-//! 2. Order each holder to fetch and sync what it lacks, and then further hosts until a quorum has all.
+//! 2. Order each holder to fetch and sync what it lacks, and then further hosts until a quorum has all. The
+//!    further hosts are as far from the copies as possible.
 //! 3. Tell the hosts what is saved.
 //!
 //! Any agent can run it at any time, and several at once, since an order only adds bytes that never change.
 
 mod survey;
 
+use std::cmp::Reverse;
+
 use futures_util::future::join_all;
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::records::{HostIdentity, MatchRecord, Separation};
 
 pub use self::survey::Survey;
 use self::survey::{create_ranges, has_archive};
@@ -30,10 +33,12 @@ pub struct HostError {
 /// A registered host.
 #[derive(Debug, Clone)]
 pub struct Candidate {
-    /// Its name.
-    pub name: String,
+    /// Its name and its location.
+    pub host: HostIdentity,
     /// Whether it is up, and of a release that takes orders.
     pub accepts_copies: bool,
+    /// Whether it is silent or has a fault, so that a copy may fail or be slow.
+    pub is_degraded: bool,
     /// Whether it is being drained.
     pub is_draining: bool,
 }
@@ -47,7 +52,7 @@ pub trait Cluster: Sync {
         order: &Order,
     ) -> impl Future<Output = Result<Inventory, HostError>> + Send;
 
-    /// Returns all registered hosts, those that should get a copy first.
+    /// Returns all registered hosts, in the order of preference among those that are equally far from the copies.
     fn list_candidates(&self) -> impl Future<Output = Result<Vec<Candidate>, String>> + Send;
 }
 
@@ -94,7 +99,7 @@ pub async fn reconcile_copies(cluster: &impl Cluster, task: Task<'_>) -> Survey 
         return attempt.survey;
     }
     if attempt.is_part_missing() {
-        let names = attempt.list_candidates().await.into_iter().map(|it| it.name);
+        let names = attempt.list_candidates().await.into_iter().map(|it| it.host.name);
         let holders = list_holders(task.record).chain(&task.spare_hosts).cloned();
         attempt.query_hosts(holders.chain(names).collect()).await;
     }
@@ -273,11 +278,12 @@ impl<C: Cluster> Attempt<'_, C> {
         !matches!(self.goal, Goal::Drain(leaving_host) if is_draining || host == leaving_host)
     }
 
+    fn has_copy(&self, host: &str, inventory: &Inventory, order: &Order) -> bool {
+        self.is_eligible(host, inventory.is_draining) && self.is_fulfilled(inventory, order)
+    }
+
     fn count_copies(&self, order: &Order) -> usize {
-        let hosts = self.survey.list_inventories().filter(|(host, inventory)| {
-            self.is_eligible(host, inventory.is_draining) && self.is_fulfilled(inventory, order)
-        });
-        hosts.count()
+        self.survey.list_inventories().filter(|(host, it)| self.has_copy(host, it, order)).count()
     }
 
     async fn copy_parts(&mut self, order: &Order) {
@@ -292,34 +298,65 @@ impl<C: Cluster> Attempt<'_, C> {
                 && self.is_eligible(host, false)
                 && (order.should_verify || !self.is_fulfilled(inventory, order))
         });
-        let mut ordered_hosts: Vec<_> = holders.map(|(host, _)| host.clone()).collect();
+        let ordered_hosts: Vec<_> = holders.map(|(host, _)| host.clone()).collect();
         let orders = ordered_hosts.iter().map(|host| self.address_order(host, order)).collect();
         self.send_orders(orders).await;
-        if self.count_copies(order) >= self.survey.quorum {
+        let member_hosts = self.survey.record.list_members().map(|member| &member.host);
+        if self.has_enough_copies(order, &self.locate_copies(order, member_hosts)) {
             return;
         }
-        // A draining host is the last resort, as in the shutdown of a whole cluster.
-        let mut candidates = self.list_candidates().await;
-        candidates.retain(|it| it.accepts_copies && self.is_eligible(&it.name, it.is_draining));
-        candidates.sort_by_key(|candidate| candidate.is_draining);
+        let all_candidates = self.list_candidates().await;
+        let mut candidates: Vec<_> = (all_candidates.iter())
+            .filter(|it| it.accepts_copies && self.is_eligible(&it.host.name, it.is_draining))
+            .filter(|it| !ordered_hosts.contains(&it.host.name))
+            .collect();
         let mut failure_count = 0;
-        for Candidate { name, .. } in candidates {
+        while failure_count < MAX_FAILED_CANDIDATE_COUNT {
+            let copy_hosts = self.locate_copies(order, all_candidates.iter().map(|it| &it.host));
             let copy_count = self.count_copies(order);
-            if copy_count >= self.survey.quorum || failure_count == MAX_FAILED_CANDIDATE_COUNT {
+            let find_separation = |host| copy_hosts.iter().map(|it| it.get_separation(host)).min();
+            candidates.retain(|Candidate { host, is_draining, .. }| {
+                let is_useful = copy_count < self.survey.quorum
+                    || (!is_draining && find_separation(host) > Some(Separation::SameRack));
+                let is_needless = |answer: &Result<_, _>| {
+                    answer.as_ref().map_or(true, |inventory| self.is_fulfilled(inventory, order))
+                };
+                is_useful && !self.survey.find_answer(&host.name).is_some_and(is_needless)
+            });
+            // A draining host is the last resort, as in the shutdown of a whole cluster.
+            let best = candidates.iter().enumerate().min_by_key(|(_, it)| {
+                (it.is_draining, it.is_degraded, Reverse(find_separation(&it.host)))
+            });
+            let Some((index, _)) = best.filter(|_| !self.has_enough_copies(order, &copy_hosts))
+            else {
                 break;
-            }
-            let is_needless = |answer: &Result<_, _>| {
-                answer.as_ref().map_or(true, |inventory| self.is_fulfilled(inventory, order))
             };
-            if ordered_hosts.contains(&name)
-                || self.survey.find_answer(&name).is_some_and(is_needless)
-            {
-                continue;
-            }
-            self.send_orders(vec![self.address_order(&name, order)]).await;
+            let name = &candidates.remove(index).host.name;
+            self.send_orders(vec![self.address_order(name, order)]).await;
             failure_count += usize::from(self.count_copies(order) == copy_count);
-            ordered_hosts.push(name);
         }
+    }
+
+    /// Returns those of `hosts` whose copies count for `order`.
+    fn locate_copies<'a>(
+        &self,
+        order: &Order,
+        hosts: impl Iterator<Item = &'a HostIdentity>,
+    ) -> Vec<&'a HostIdentity> {
+        let has_copy = |host: &&HostIdentity| {
+            self.survey
+                .find_inventory(&host.name)
+                .is_some_and(|it| self.has_copy(&host.name, it, order))
+        };
+        hosts.filter(has_copy).collect()
+    }
+
+    /// The results of an ended match also need two racks among `copy_hosts`. No download waits for that.
+    fn has_enough_copies(&self, order: &Order, copy_hosts: &[&HostIdentity]) -> bool {
+        let needs_two_racks = self.survey.record.end.is_some()
+            && matches!(self.goal, Goal::Replicate | Goal::Drain(_));
+        self.count_copies(order) >= self.survey.quorum
+            && (!needs_two_racks || copy_hosts.iter().any(|host| !host.shares_rack(copy_hosts[0])))
     }
 
     /// Tells each host what is saved, and what other disks have. It can then serve those bytes alone, free

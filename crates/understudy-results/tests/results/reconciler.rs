@@ -7,7 +7,9 @@ use futures_util::FutureExt;
 use serde_json::json;
 use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::program::ExitStatus;
-use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, Member, ResultDigest};
+use understudy_protocol::records::{
+    HostIdentity, MatchEnd, MatchOutcome, MatchRecord, Member, ResultDigest,
+};
 use understudy_protocol::time::WallTime;
 use understudy_results::{
     Archive, ArchiveOrigin, ByteRanges, Candidate, Cluster, Goal, HostError, Inventory, Order,
@@ -67,7 +69,8 @@ impl Cluster for TestCluster {
 
     async fn list_candidates(&self) -> Result<Vec<Candidate>, String> {
         let describe_host = |(name, host): (&String, &Host)| Candidate {
-            name: name.clone(),
+            host: create_identity(name),
+            is_degraded: false,
             accepts_copies: !host.is_down,
             is_draining: host.inventory.is_draining,
         };
@@ -98,10 +101,22 @@ impl TestCluster {
     }
 }
 
+/// Hosts 0 to 3 are in one rack, 4 in another of that zone, and the rest in a rack of another zone.
+fn create_identity(name: &str) -> HostIdentity {
+    let (rack, zone) = match name {
+        "host-0" | "host-1" | "host-2" | "host-3" => ("rack-1", "zone-1"),
+        "host-4" => ("rack-2", "zone-1"),
+        _ => ("rack-3", "zone-2"),
+    };
+    let fields = json!({"agent": 1, "name": name, "rack": rack, "zone": zone,
+        "peer_address": "127.0.0.1:1", "player_address": "127.0.0.1:2"});
+    serde_json::from_value(fields).unwrap()
+}
+
 fn create_record(member_count: u64, end: Option<MatchEnd>) -> MatchRecord {
-    let create_member = |index| {
-        let host = json!([index, format!("host-{index}"), "rack", "127.0.0.1:1", "127.0.0.1:2"]);
-        serde_json::from_value::<Member>(json!([index, host])).unwrap()
+    let create_member = |index| Member {
+        replica: ReplicaId(index),
+        host: create_identity(&format!("host-{index}")),
     };
     let descriptor = json!([1, "one", [], {}, "", 0, false, false, 0]);
     let (primary, backup) = (create_member(0), create_member(1));
@@ -232,7 +247,7 @@ fn a_drain_counts_no_copy_on_a_draining_host() {
         cluster.reconcile(&create_record(2, create_end(LENGTH, None)), Goal::Drain("host-0"));
     let names: Vec<_> =
         survey.list_complete_hosts(None).into_iter().map(|(name, _)| name).collect();
-    assert_eq!(names, ["host-3", "host-4"]);
+    assert_eq!(names, ["host-3", "host-5"]);
 }
 
 #[test]
@@ -255,5 +270,27 @@ fn an_offset_beyond_the_end_has_no_gap_and_no_source() {
             survey.find_gap(Stream::Console, offset).is_none()
                 && survey.list_sources(Stream::Console, offset).is_empty()
         );
+    }
+}
+
+#[test]
+fn the_copies_of_an_ended_match_are_in_two_racks_and_zones_where_hosts_allow() {
+    // The number of hosts, whether the disk of host-1 has failed, and the hosts that get a copy.
+    let cases: [(usize, bool, &[&str]); 5] = [
+        (4, false, &["host-0", "host-1"]),
+        (4, true, &["host-0", "host-2"]),
+        (5, true, &["host-0", "host-4"]),
+        (7, true, &["host-0", "host-5"]),
+        (7, false, &["host-0", "host-1", "host-5"]),
+    ];
+    for (host_count, has_failed_disk, expected) in cases {
+        let mut hosts = vec![Host::default(); host_count];
+        (hosts[0], hosts[1].has_failed_disk) =
+            (create_host(create_prefix(LENGTH), Some(0)), has_failed_disk);
+        let record = create_record(2, create_end(LENGTH, None));
+        let survey = TestCluster::new(hosts).reconcile(&record, Goal::Replicate);
+        let names: Vec<_> =
+            survey.list_complete_hosts(None).into_iter().map(|(name, _)| name).collect();
+        assert_eq!(names, expected);
     }
 }

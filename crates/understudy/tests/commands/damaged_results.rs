@@ -18,9 +18,10 @@ use crate::results::{
 };
 use crate::shutdown::ChildAgent;
 use crate::stored_results::{
-    list_files, read_stream, remove_files, retain_ranges, wait_for_copy, wait_for_manifest,
+    has_archive, list_files, read_stream, remove_files, retain_ranges, wait_for_copy,
+    wait_for_manifest,
 };
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, get_text};
 
 /// Overwrites bytes in the middle of each file of chunks in `directory`.
 fn damage_files(directory: &Path) {
@@ -266,5 +267,29 @@ fn serves_the_files_of_the_backup_if_those_of_the_primary_are_unreadable() {
     // A directory can be opened, but not read.
     let archive = &list_files(&get_match_directory(&cluster, "host-1"), "files")[0];
     fs::remove_file(archive).and_then(|()| fs::create_dir(archive)).unwrap();
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn the_results_of_members_in_one_rack_outlive_that_rack() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --racks 2 --failure-timeout 2s");
+    let hosts = cluster.list_items("host list");
+    let (rack_hosts, other_hosts): (Vec<_>, Vec<_>) =
+        hosts.iter().partition(|it| it["rack"] == hosts[0]["rack"]);
+    let names: Vec<_> = rack_hosts.iter().map(|host| get_text(&host["name"])).collect();
+    cluster.start_match(
+        "one",
+        &format!("--record --primary-host {} --backup-host {}", names[0], names[1]),
+    );
+    cluster.run_command("match stop one");
+    let has_copy = |host: &&serde_json::Value| {
+        has_archive(&get_match_directory(&cluster, get_text(&host["name"])))
+    };
+    wait_until(|| other_hosts.iter().any(has_copy), TIMEOUT);
+    wait_for_copy(
+        &cluster,
+        get_text(&other_hosts.iter().copied().find(|it| has_copy(it)).unwrap()["name"]),
+    );
+    kill_hosts(&cluster, &names);
     assert_complete_results(&cluster);
 }

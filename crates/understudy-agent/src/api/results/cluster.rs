@@ -1,6 +1,5 @@
 //! The requests of the reconciler and of downloads to the copies on other hosts, and on this one.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -224,22 +223,18 @@ impl Cluster for MatchHosts {
     async fn list_candidates(&self) -> Result<Vec<Candidate>, String> {
         let table = self.state.read_all_hosts().await.map_err(|error| error.0.message)?;
         let find_rank = |name: &String| self.preferred_hosts.iter().position(|it| it == name);
-        let used_hosts: Vec<_> = (table.0.iter())
-            .filter(|(name, it)| find_rank(name).is_some() && it.condition == AgentCondition::Live)
-            .map(|(_, entry)| &entry.record.value.identity)
-            .collect();
         let mut entries: Vec<_> = table.0.iter().collect();
         // The hash makes all agents choose the same hosts for a match, and different ones for different matches.
         entries.sort_by_cached_key(|(name, entry)| {
             let host = &entry.record.value;
             let hash = foldhash::quality::FixedState::default().hash_one((self.match_id, name));
             let rank = find_rank(name).unwrap_or(usize::MAX);
-            let separation =
-                Reverse(used_hosts.iter().map(|it| it.get_separation(&host.identity)).min());
-            (entry.condition, host.fault.is_some(), rank, host.is_cordoned, separation, hash)
+            (rank, host.is_cordoned, hash)
         });
         let candidates = entries.iter().map(|(name, entry)| Candidate {
-            name: (*name).clone(),
+            host: entry.record.value.identity.clone(),
+            is_degraded: entry.condition != AgentCondition::Live
+                || entry.record.value.fault.is_some(),
             accepts_copies: !is_previous_release(&entry.record.value)
                 && match find_rank(name) {
                     Some(_) => entry.condition <= AgentCondition::Silent,

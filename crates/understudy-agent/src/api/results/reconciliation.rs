@@ -107,8 +107,10 @@ fn apply_survey(record: &mut MatchRecord, survey: &Survey, goal: Goal<'_>) {
     });
     let is_holder = |name: &String| list_holders(record).any(|holder| holder == name);
     hosts.sort_by_key(|(name, inventory)| (inventory.is_draining, !is_holder(name)));
-    let names: Vec<_> =
-        hosts.iter().take(survey.get_quorum()).map(|(name, _)| (*name).clone()).collect();
+    // A draining host becomes a holder only if the quorum needs it.
+    let holder_count =
+        hosts.iter().filter(|(_, it)| !it.is_draining).count().max(survey.get_quorum());
+    let names: Vec<_> = hosts.iter().take(holder_count).map(|(name, _)| (*name).clone()).collect();
     let new_holders: Vec<_> = names.iter().filter(|name| !is_holder(name)).cloned().collect();
     let Some(end) = record.end.as_mut().filter(|_| !survey.is_export_running()) else { return };
     end.copy_hosts.extend(new_holders);
