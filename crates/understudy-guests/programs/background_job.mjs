@@ -1,6 +1,9 @@
 // Like background_job.c, with a worker that searches paths and parses JSON. Usage: background_job.mjs ROUNDS
 import { writeSync } from "node:fs";
+import { performance } from "node:perf_hooks";
+import process from "node:process";
 import { setTimeout } from "node:timers/promises";
+import { URL } from "node:url";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
 
 function findPathCost(seed) {
@@ -17,11 +20,11 @@ function findPathCost(seed) {
 }
 
 if (isMainThread) {
-  let jobMilliseconds, longestGap = 0;
+  let jobMilliseconds = -1, longestGap = 0;
   const worker = new Worker(new URL(import.meta.url), { workerData: Number(process.argv[2]) });
   worker.on("message", (milliseconds) => { jobMilliseconds = milliseconds; });
   let tickTime = performance.now(), previousTime = tickTime;
-  while (jobMilliseconds === undefined) {
+  while (jobMilliseconds < 0) {
     tickTime += 1000 / 30;
     await setTimeout(Math.max(1, tickTime - performance.now()));
     const now = performance.now();

@@ -132,6 +132,8 @@ impl Executor<'_> {
             }
             Stop::Spinning(length) => {
                 thread.spin_length = Some(length);
+                // A slice finds the next spin sooner than the CPU timer does.
+                thread.slices.record_long_run();
                 (thread.slices.remaining_count, thread.slices.slice_count) = (None, 0);
                 self.task.clock.add_cost(SPIN_NANOSECONDS);
                 self.task.threads.handoffs.record_spin();
