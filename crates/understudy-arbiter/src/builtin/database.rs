@@ -7,6 +7,7 @@ use rusqlite::{Connection, OptionalExtension, Row, params};
 use understudy_protocol::ids::Revision;
 
 use super::wire::{Request, Response};
+use crate::content::CONTENT_KEY;
 use crate::request::{
     Batch, BatchResult, Condition, Entry, Outcome, Scan, ScanResult, Selection, Transaction, Write,
 };
@@ -114,10 +115,10 @@ fn execute_batch(
 ) -> rusqlite::Result<BatchResult> {
     let expiry = batch.time_to_live.map(|time| now.saturating_add(time).as_millis() as i64);
     let initial_revision = read_store_revision(connection)?;
-    let mut revision = initial_revision;
+    let (mut revision, mut content_revision) = (initial_revision, None);
     let mut outcomes = Vec::with_capacity(batch.transactions.len());
     for transaction in &batch.transactions {
-        if is_applicable(connection, transaction)? {
+        if is_applicable(connection, transaction, &mut content_revision)? {
             revision = Revision(initial_revision.0 + 1);
             for write in &transaction.writes {
                 apply_write(connection, write, revision, expiry)?;
@@ -136,11 +137,22 @@ fn execute_batch(
     Ok(BatchResult { outcomes, revision })
 }
 
-fn is_applicable(connection: &Connection, transaction: &Transaction) -> rusqlite::Result<bool> {
+/// `content_revision` caches the revision of the key that each write of a batch compares. Only a batch of one
+/// transaction writes that key.
+fn is_applicable(
+    connection: &Connection,
+    transaction: &Transaction,
+    content_revision: &mut Option<Revision>,
+) -> rusqlite::Result<bool> {
     let mut statement = connection.prepare_cached("SELECT revision FROM entries WHERE key = ?")?;
-    let mut read_revision = |key: &str| {
+    let mut query_revision = |key: &str| {
         let revision = statement.query_row([key], |row| read_revision_column(row, 0));
         revision.optional().map(Option::unwrap_or_default)
+    };
+    let mut read_revision = |key: &str| match *content_revision {
+        _ if key != CONTENT_KEY => query_revision(key),
+        Some(revision) => Ok(revision),
+        None => query_revision(key).map(|revision| *content_revision.insert(revision)),
     };
     for condition in &transaction.conditions {
         let holds = match condition {

@@ -340,3 +340,16 @@ fn is_retryable(status: &Status) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retries_the_refusal_of_a_learner_of_any_release_at_another_member() {
+        for code in [Code::Unavailable, Code::FailedPrecondition] {
+            assert!(is_retryable(&Status::new(code, "etcdserver: rpc not supported for learner")));
+        }
+        assert!(!is_retryable(&Status::permission_denied("etcdserver: permission denied")));
+    }
+}

@@ -5,6 +5,7 @@ mod conformance;
 mod data_loss;
 mod etcd;
 mod race;
+mod refusals;
 mod release_0_2_0;
 mod shards;
 mod support;
