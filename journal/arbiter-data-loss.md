@@ -55,6 +55,9 @@ Two sealed members that both live could also be restored without an operator, if
 
 The simulator found one bug: a start whose first claim was stored, lost and sent again created epoch 1 a second time, after its backup could have taken over. That claim is now bound to one content.
 
+An independent test, run by a model, found that the results of ended matches were unreachable afterwards, and then the same after a restart of all agents, when no witness is remembered.
+A holder now compares the end on its disk with the arbiter at each reconciliation. Storing the witness on the disk was rejected: it needs a sync beside each claim, and a host's disk can be old too.
+
 ## The window that remains
 
 The model check shows that a deposed pair forks if its claim is the first request after a rollback. No protocol can tell that from the death of the others. Only an agent that has been away
@@ -64,6 +67,17 @@ reconnection was rejected: it would also follow an election.
 ## Cost
 
 Each request has two more comparisons, and each writing batch one more put. A page of a listing costs one more read.
+
+`measure claims`, before and after, as p50 / p99 in ms. Each pair ran at the same time on 32 cores with a load average of 100, so differences below about 30% mean little. A quiet machine was not available.
+
+| Claims, hosts | Arbiter | Before | After |
+|---|---|---|---|
+| 300, 24 | etcd 3.4.23 | 39 / 81, 55 / 121, 29 / 147 | 34 / 82, 44 / 162, 39 / 93 |
+| 1,500, 95 | etcd 3.4.23 | 191 / 497, 198 / 469, 206 / 424 | 161 / 383, 177 / 470, 230 / 562 |
+| 300, 24 | Built-in | 8.2 / 25, 9.1 / 23, 6.7 / 21, 8.2 / 14 | 8.9 / 25, 10.4 / 21, 9.2 / 25, 6.7 / 18 |
+
+Three earlier runs in turn gave 40 / 75, 65 / 117, 47 / 120 before and 26 / 90, 44 / 105, 32 / 491 after on etcd; the 491 was not explained. They also showed the built-in server 3 to 4 ms slower
+at the median, since it read `content` for each claim. It now reads it once a batch.
 
 ## Newer etcd releases
 

@@ -12,6 +12,7 @@ use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_testing::{expect_success, wait_until};
 
 use crate::api::create_curl_command;
+use crate::results::kill_hosts;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
 const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
@@ -157,4 +158,20 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
     wait_for_listing(&cluster, &[["one", "protected"], ["over", "ended"], ["removed", "lost"]]);
     cluster.run_command("match files over --output-dir files");
     assert!(request_page(&cluster, "/readyz").ends_with("200"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter() {
+    let (mut etcd, cluster, _) = start_cluster().await;
+    cluster.start_match("earlier", "--primary-host host-1");
+    let backup = TempDir::new().unwrap();
+    etcd.back_up_data(backup.path()).await.unwrap();
+    cluster.start_match("later", "--primary-host host-1");
+    ["earlier", "later"].iter().for_each(|name| stop_match(&cluster, name));
+    kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    cluster.restart_dead_agents();
+    wait_for_listing(&cluster, &[["earlier", "ended"], ["later", "ended"], ["one", "lost"]]);
+    assert!(cluster.run_command("match logs later").ends_with("end\n"));
+    cluster.run_command("match files earlier --output-dir files");
 }

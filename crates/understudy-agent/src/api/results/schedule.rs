@@ -219,22 +219,21 @@ impl ApiState {
         outcome
     }
 
-    /// Stores the end in `copy` again, if the arbiter has lost it.
+    /// Stores the end in `copy` again, if the arbiter has lost it. After a restart of all agents, nothing else
+    /// shows such a loss.
     async fn restore_ended_record(&self, copy: &Arc<MatchCopy>) -> ApiResult<()> {
-        if self.arbiter.find_data_loss_time().is_none() || self.expiry.is_removed(copy.get_id()) {
-            return Ok(());
-        }
-        let bytes = self
-            .node
-            .get_results()
-            .run_operation(copy, FILE_TIMEOUT, |copy, _| copy.read_record())
-            .await;
+        let results = self.node.get_results();
+        let bytes = results.run_operation(copy, FILE_TIMEOUT, |copy, _| copy.read_record()).await;
         // The reconciler repairs a copy that cannot be read.
-        if let Some(record) =
-            bytes.ok().flatten().and_then(|it| MatchRecord::decode_record(&it).ok())
-        {
-            let arbiter = self.arbiter.create_advisory_client();
-            let shard_revision = arbiter.get_shard_revision(record.descriptor.arbiter_shard);
+        let record = bytes.ok().flatten().and_then(|it| MatchRecord::decode_record(&it).ok());
+        let Some(record) = record.filter(|_| !self.expiry.is_removed(copy.get_id())) else {
+            return Ok(());
+        };
+        let arbiter = self.arbiter.create_advisory_client();
+        let (name, shard_index) = (&record.descriptor.name, record.descriptor.arbiter_shard);
+        let stored = arbiter.get_record_from_shard(shard_index, name).await?;
+        if stored.is_none_or(|stored| record.supersedes_record(&stored.value)) {
+            let shard_revision = arbiter.get_shard_revision(shard_index);
             arbiter.restore_match_record(shard_revision, Revision(0), &record).await?;
         }
         Ok(())
