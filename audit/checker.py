@@ -220,9 +220,9 @@ def check_history(sessions: list[Session], outcome: Outcome) -> Iterator[Violati
     for update in updates:
         if chains.setdefault(update.tick, update.chain) != update.chain:
             yield Violation("P4.fork", f"tick {update.tick} has two states", update.time)
-    for prefix in outcome.log_prefixes:
-        if not all(text.startswith(prefix) for text in outcome.tick_logs.values()):
-            yield Violation("P1.console", f"the output up to {prefix[-30:]!r} was rolled back")
+    for offset, part in [(0, prefix) for prefix in outcome.log_prefixes] + outcome.stored_chunks:
+        if not all(text.startswith(part, offset) for text in outcome.tick_logs.values()):
+            yield Violation("P1.console", f"the output up to {part[-30:]!r} was rolled back")
     for source, text in outcome.tick_logs.items():
         lines = text.splitlines()
         for tick, line in enumerate(lines, 1):

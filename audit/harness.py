@@ -24,8 +24,8 @@ MATCH_PROFILES = ((8, 125), (1, 20), (32, 30), (2, 20), (1, 10), (4, 10))
 END_LIMIT_SECONDS = 4
 
 
-def read_console_chunks(directory: Path) -> bytes:
-    """Returns the output in the chunk files of a match directory, up to its first gap."""
+def read_console_chunks(directory: Path) -> list[tuple[int, str]]:
+    """Returns the offset and the text of each chunk of output in the directory of a match."""
     header, chunks = struct.Struct("<4sIQ16x"), []
     for path in directory.glob("console.*"):
         data, position = path.read_bytes(), 0
@@ -34,14 +34,10 @@ def read_console_chunks(directory: Path) -> bytes:
             if magic != b"\xf5RC1":
                 raise RuntimeError(f"{path} has no chunk at position {position}")
             position += header.size + length
-            chunks.append((offset, data[position - length : position]))
+            chunks.append((offset, data[position - length : position].decode()))
     if not chunks:
         raise RuntimeError(f"{directory} has no output")
-    output = bytearray()
-    for offset, payload in sorted(chunks):
-        if offset <= len(output):
-            output[offset : offset + len(payload)] = payload
-    return bytes(output)
+    return chunks
 
 
 class Harness:
@@ -245,7 +241,7 @@ class Harness:
         `match_id` is required if the host stores several matches.
         """
         (directory,) = self.cluster.get_host_directory(host).glob(f"state/results/{match_id}")
-        self.record.outcomes[name].log_prefixes.append(read_console_chunks(directory).decode())
+        self.record.outcomes[name].stored_chunks += read_console_chunks(directory)
 
     def expect_matches_ended(self) -> None:
         """Requires the state `ended` of every match that is not lost within END_LIMIT_SECONDS."""

@@ -63,6 +63,7 @@ def list_player_mutations(record: Record, session: Session) -> list[Mutation]:
         ("P1.memory", lambda: alter_update(kind=KIND_CORRUPT_MEMORY)),
         ("P1.commit", lambda: record.outages.append(Interval(start, hosts=(first_route.backup,)))),
         ("P1.console", lambda: outcome.log_prefixes.append("1 0\n")),
+        ("P1.console", lambda: outcome.stored_chunks.append((100, "1 0\n"))),
         ("P1.unprotected", lambda: record.holds.append(Interval(start))),
         ("P2.once", lambda: session.inputs.insert(5, session.inputs[5])),
         ("P2.once", lambda: session.inputs.pop(5)),

@@ -160,8 +160,10 @@ class Outcome:
     sent_signal_count: int = 0
     received_signal_count: int = 0
     has_exited_early: bool = False
-    # What `match logs` printed, or a host had stored for it, while the match ran.
+    # What `match logs` printed while the match ran.
     log_prefixes: list[str] = field(default_factory=list)
+    # The offset and the text of each chunk of output that a host had stored while the match ran.
+    stored_chunks: list[tuple[int, str]] = field(default_factory=list)
     tick_logs: dict[str, str] = field(default_factory=dict)
 
 

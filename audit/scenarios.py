@@ -899,12 +899,15 @@ def kill_unprotected_primaries(harness: Harness, disk: str) -> None:
                     if player.session.match == names[0]:
                         player.is_exit_requested, player.next_input_time = True, 0
                 time.sleep(4)
-                state = cluster.list_matches()[names[0]]["state"]
+                matches = cluster.list_matches()
+                state = matches[names[0]]["state"]
                 harness.expect_true("P1.exit", state != "ended", f"{names[0]} ended unprotected")
                 cluster.stop_hosts(backup)  # Only `primary` can answer `match logs` now.
                 for name in names:
                     text = cluster.run_command("match", "logs", name)
                     harness.record.outcomes[name].log_prefixes.append(text)
+                    # The command omits what only one disk has.
+                    harness.record_stored_console(name, primary, matches[name]["id"])
                 cluster.kill_hosts(primary)
             cluster.heal_network()
             cluster.resume_hosts(backup)
@@ -1106,7 +1109,7 @@ def lose_delayed_claims(harness: Harness) -> None:
         relay.release_requests()
         harness.wait_for_protection()
         harness.record_stored_console("match-0", backup)
-        # The match continues from the pages and the console file of the host that ran the step.
+        # The match continues from the pages and the output of the host that ran the step.
         harness.cluster.run_command("match", "migrate", "match-0", "--to", backup)
 
     delay_takeover_claims(harness, decide_claim)
