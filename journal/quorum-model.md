@@ -109,7 +109,7 @@ A second rollback can undo the new identity, and opens the window again. For the
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Search engine | stateright, as for the two-member model. About 0.4 to 1 million states a second on four threads | A port of the C++ search, which stores exact states. stateright stores 64-bit fingerprints, and the equal counts show that none collided there |
+| Search engine | stateright, as for the two-member model. About 0.1 to 1 million states a second on four threads, depending on the load | A port of the C++ search, which stores exact states. stateright stores 64-bit fingerprints, and the equal counts show that none collided there |
 | Progress | In each state, for each set of crashes, a nested search over the actions for which the protocol gives a replica a reason. One takeover and one change must suffice | stateright's `eventually`, which misses violations at joins and cycles. A predicate on the logs alone, which is kept for P6 but saw none of the stalls above |
 | Hand-over | An ordinary takeover, so it has no state of its own | Stopping the primary before the claim, which freezes the match in an outage of the arbiter |
 | Stop of a frozen match | By the active primary, after a takeover if necessary | By any member (`StopWithoutTakeover`): its log can lack released steps |
@@ -117,12 +117,38 @@ A second rollback can undo the new identity, and opens the window again. For the
 
 ## State counts
 
-Each test prints its counts with `--nocapture`.
+None of these searches found a violation. They are the ignored tests, which took about 40 minutes on four threads of a heavily loaded machine, within 24 GB.
+The tests of CI take 10 to 30 s there, and their largest search has 1.2 million states. Each test prints its counts with `--nocapture`.
+
+Bounds are replicas / initial members / epochs / entries / changes of members.
+
+| `replication` | Bounds and states |
+|---|---|
+| Rules 1 to 12, equal to the C++ model | 5/4/2/2/2: 5,380,630. 5/3/3/1/1: 5,741,733. 5/2/3/1/1: 2,992,763. 4/4/3/2/2: 9,605,932. 4/4/4/1/1: 7,790,300. 5/4/3/1/2: 52,740,051 |
+| Lease returns and ends | 4/4/3/2/1: 37,926,488. 4/3/3/1/1: 6,266,117. 4/4/4/1/0: 24,413,518 |
+| Lease returns, and appends during the lease wait | 4/4/3/1/2: 6,638,791. 4/4/4/0/1: 6,515,191. With a data loss, 4/4/3/0/1: 848,888 |
+| One data loss | 4/4/3/1/1: 4,754,522. 4/2/3/1/1: 5,034,565. 4/4/2/1/2: 344,241. 4/4/4/1/0: 20,260,655. With lease returns and ends, 4/4/3/1/1: 68,637,048 |
+| Two data losses | 4/4/4/0/0: 2,487,943. 3/3/4/1/1: 9,866,860 |
+| Progress | 4/4/3/1/1: 292,657. 5/4/2/1/1: 65,728. With lease returns and ends, 3/2/3/1/1: 342,112 |
+| Progress with data losses | One, 4/4/3/0/1: 249,145. One, 4/4/4/0/0: 968,762. Two, 3/3/4/0/1: 871,089. One, with lease returns and ends, 3/3/3/1/1: 2,608,300 |
+
+| `execution`; entries are digest entries | Bounds and states |
+|---|---|
+| One drift | 4/4/2/2/1: 23,911,835. 4/3/2/2/1: 26,047,274. 4/2/2/1/2: 11,226,781. 3/3/3/2/1: 18,047,102. 4/4/3/1/0: 19,094,907 |
+| One drift, no undecided vote | 4/4/3/2/0: 58,206,340 |
+| Two drifts | 4/4/2/2/0: 7,600,307. 4/4/2/1/1: 7,507,623 |
+| Progress, one drift | 4/4/2/1/1: 2,977,003. 4/3/2/1/1: 4,707,161. 3/3/3/1/1: 3,587,519. 3/2/2/2/2: 783,918 |
+
+The other models run whole in CI: `clocks` has 156,094 states, `players` 41,593, `data_loss` 1,197,262 and `vote` 354.
+
+The execution model found a further defect at nearly each increase of its bounds. Four members and three epochs were not searched together with a change of members,
+or with both two digest entries and undecided votes. That is where I would look next.
 
 ## Not modelled
 
 - More than one step in the execution model, and damage to memory that no digest shows. A certified snapshot stands for the comparison of whole states.
 - Execution together with ends or generations. The execution model only checks that the released digest binds each later primary, on which rule 28 relies.
 - That a real scheduler takes the actions which the nested search finds, and how long they take.
+- A rollback after which no agent remembers a lost write, as when all of them restart.
 - The operator's recovery of a match with a stale record and no primary, and what becomes of pools, allocations and revoked tokens.
 - Results on disks, and the transport of updates to players.
