@@ -179,7 +179,7 @@ pub struct Append<'a> {
 /// What a primary has concluded about the process of a follower.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
-    /// The [`Report::snapshot_count`] for which the conclusions hold.
+    /// The [`ExecutionReport::snapshot_count`] for which the conclusions hold.
     pub snapshot_count: u32,
     /// The priority of the follower in a takeover.
     pub priority: ClaimPriority,
