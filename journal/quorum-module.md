@@ -51,7 +51,8 @@ The cluster of the tests ticks every 33 ms. It has a round trip of 0.45 ms, a fa
 
 ## What the tests found
 
-The seeds check for forks, lost output, two senders, unverified output, a damaged winner, an avoidable loss, and progress. The present module has passed 120,000, after about 380,000 on its earlier versions.
+The seeds check for forks, lost output, two senders, unverified output, a damaged winner, an avoidable loss, and progress. About 300,000 ran on early versions, and 360,000 on the version before the last two fixes below.
+Two of those failed. After the fixes, only those two and the 1,000 of CI have run.
 Three quarters of them inject faults without regard to what a match can survive; 2% end as a justified loss, and 2% need an operator after the arbiter has lost the record.
 
 No seed found a fork or two senders in the module. They found these, most of which a model without time and policy cannot show:
@@ -66,6 +67,8 @@ No seed found a fork or two senders in the module. They found these, most of whi
 | A vote had no effect | Both winners had been removed during a pause | The primary changes the members to itself and a winner |
 | A match was recorded as lost beside a usable process | A snapshot was under way, or a comparison was still to come | A loss needs later answers, which say how far they have compared |
 | A leaving member was added again, and two replicas shared a host | Learners were promoted whatever their origin | Neither is eligible |
+| A sole survivor never got a copy | It counted a learner that it was not allowed to overwrite | That is a vacancy |
+| An outvoted member claimed first, and won an undecided vote | It forgot its standing with the epoch | It keeps its low priority |
 
 A review against the model found four more ways to lose a match, each after two takeovers, that 48,000 seeds had not shown.
 

@@ -86,6 +86,12 @@ impl Follower {
         }
     }
 
+    /// Returns the follower of the next epoch. One that was outvoted must not claim before the others.
+    pub fn enter_epoch(&self, now: HostTime, state: &mut ReplicaState) -> Self {
+        let priority = self.priority.clamp(ClaimPriority::Unverified, ClaimPriority::Lazy);
+        Self { priority, ..Self::new(now, state) }
+    }
+
     pub fn record_snapshot(&mut self, state: &ReplicaState) {
         self.receiver = LogReceiver::create_matched(None);
         self.snapshot_end_offset = state.log.get_received_offset();

@@ -191,9 +191,14 @@ impl Node {
                 state.returned_epoch = state.returned_epoch.max(previous.epoch);
             }
             state.timers = Default::default();
-            self.role = match configuration.get_primary().replica == state.get_id() {
-                true => Role::Claimant(Claimant::new(now, state)),
-                false => Role::Follower(Box::new(Follower::new(now, state))),
+            self.role = match &self.role {
+                _ if configuration.get_primary().replica == state.get_id() => {
+                    Role::Claimant(Claimant::new(now, state))
+                }
+                Role::Follower(follower) => {
+                    Role::Follower(Box::new(follower.enter_epoch(now, state)))
+                }
+                _ => Role::Follower(Box::new(Follower::new(now, state))),
             };
         } else if let Role::Primary(primary) = &mut self.role {
             primary.record_configuration(now, state);

@@ -1,7 +1,7 @@
 //! Learners, the snapshots that create or repair a follower, and their certification.
 
 use smallvec::SmallVec;
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::records::Member;
 use understudy_protocol::replication::Departure;
 use understudy_protocol::time::HostTime;
@@ -239,6 +239,15 @@ impl Primary {
             && !self.is_ending()
     }
 
+    /// Returns whether a snapshot may replace the process of `follower`. Until the start entry is
+    /// committed, a later primary can adopt an entry that only the process of its verifier has reproduced.
+    fn may_overwrite(&self, state: &ReplicaState, follower: &Progress) -> bool {
+        let attested_epoch = follower.execution.map(|it| it.attestations.get_latest().epoch);
+        follower.is_process_missing()
+            || attested_epoch.is_some_and(|epoch| epoch == Epoch(0) || epoch == state.get_epoch())
+            || self.find_quorum_value(u64::MAX, Progress::get_matched_offset) >= self.start_offset
+    }
+
     /// Returns whether a new learner is needed, and on which host if that is prescribed.
     fn find_vacancy(
         &self,
@@ -257,6 +266,7 @@ impl Primary {
         }
         // A silent member probably returns, so it is replaced only once it has expired or players wait.
         let staying_count = (self.followers.iter())
+            .filter(|it| !is_urgent || !it.needs_snapshot() || self.may_overwrite(state, it))
             .filter(|follower| match self.describe_candidate(now, follower).tenure {
                 Some(Tenure::Staying) if !is_urgent => true,
                 None if follower.departure.is_some() => false,
@@ -366,19 +376,8 @@ impl Primary {
         let backoff =
             if is_urgent { &self.copies.urgent_backoff } else { &self.copies.background_backoff };
         let is_repair_due = now >= backoff.ends_at;
-        // Until the start entry is committed, a later primary can adopt an entry that only the process of its
-        // verifier has reproduced.
-        let is_start_committed =
-            self.find_quorum_value(u64::MAX, Progress::get_matched_offset) >= self.start_offset;
-        let may_overwrite = |follower: &Progress| {
-            is_start_committed
-                || follower.execution.is_some_and(|it| {
-                    it.attestations == Default::default()
-                        || it.attestations.get_latest().epoch == state.get_epoch()
-                })
-        };
         let repairable = (self.followers.iter())
-            .filter(|it| may_overwrite(it) || it.is_process_missing())
+            .filter(|it| self.may_overwrite(state, it))
             .filter(|it| it.needs_snapshot() && (is_urgent || it.departure.is_none()))
             .filter(|it| is_repair_due || !it.comparison.is_outvoted())
             .min_by_key(|it| (it.has_failed_copy, self.is_learner(it), it.departure.is_some()));
