@@ -89,6 +89,16 @@ pub(super) fn summarize_match(
     }
 }
 
+/// Returns whether the match has ended, and its results have no manifest. The previous release writes none.
+fn has_unsaved_results(record: &MatchRecord, hosts: &HostTable) -> bool {
+    let mut member_hosts = record.list_members().filter_map(|it| hosts.0.get(&it.host.name));
+    record
+        .end
+        .as_ref()
+        .is_some_and(|end| end.outcome != MatchOutcome::Lost && end.manifest.is_none())
+        && !member_hosts.any(|host| super::results::is_previous_release(&host.record.value))
+}
+
 pub(super) fn describe_match(
     record: &MatchRecord,
     status: Option<&MatchStatus>,
@@ -99,7 +109,10 @@ pub(super) fn describe_match(
     MatchDetails {
         summary: summarize_match(record, status, hosts),
         changed_at: change.as_ref().and_then(|change| change.changed_at),
-        reason: change.map(|change| change.reason),
+        reason: change.map(|change| match has_unsaved_results(record, hosts) {
+            true => format!("{}; the results are not saved yet", change.reason),
+            false => change.reason,
+        }),
         memory_request_bytes: record.descriptor.memory_request_bytes,
         is_recorded: record.descriptor.is_recorded,
         memory_drift_step: current_status.and_then(|status| status.memory_drift_step),

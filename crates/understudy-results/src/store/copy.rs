@@ -35,7 +35,8 @@ pub struct MatchCopy {
     /// Whether the copy is in the queue of the writer thread.
     pub(super) is_queued: AtomicBool,
     has_write_fault: AtomicBool,
-    has_damage: AtomicBool,
+    /// Whether the archives must be read back: after a restart, and after a read has found damage.
+    needs_archive_check: AtomicBool,
     needs_repair: AtomicBool,
     is_removed: AtomicBool,
 }
@@ -59,7 +60,7 @@ impl MatchCopy {
             is_loaded: AtomicBool::new(!is_stored),
             is_queued: AtomicBool::default(),
             has_write_fault: AtomicBool::default(),
-            has_damage: AtomicBool::default(),
+            needs_archive_check: AtomicBool::new(is_stored),
             needs_repair: AtomicBool::default(),
             is_removed: AtomicBool::default(),
         }
@@ -262,7 +263,7 @@ impl MatchCopy {
         {
             result = result.and(stream.update_digest(length, order.should_verify, report_progress));
         }
-        if self.has_damage.swap(false, Relaxed) || order.should_verify {
+        if self.needs_archive_check.swap(false, Relaxed) || order.should_verify {
             for Archive { digest, .. } in self.get_inventory().archives {
                 for offset in (0..digest.length).step_by(super::MAX_READ_BYTES as usize) {
                     self.read_archive(&digest, offset)?;
@@ -276,7 +277,7 @@ impl MatchCopy {
     /// A disk that has damaged one chunk may have damaged others, so the repair reads them all.
     fn record_damage(&self) {
         self.streams.iter().for_each(StreamCopy::request_scan);
-        self.has_damage.store(true, Relaxed);
+        self.needs_archive_check.store(true, Relaxed);
         self.request_repair();
     }
 

@@ -67,8 +67,15 @@ fn results_are_served_only_once_two_disks_have_synced_them() {
         (cluster.run_command("match logs one"), get_match_directory(&cluster, "host-2"));
     assert!(output.contains("\n10\n"));
     wait_until(|| read_stream(&directory, Stream::Console).len() > output.len() + 200, TIMEOUT);
+    let read_errors = |arguments| {
+        String::from_utf8(cluster.create_command(arguments).output().unwrap().stderr).unwrap()
+    };
     assert_eq!(cluster.run_command("match logs one"), output);
-    cluster.run_command("match stop one");
+    assert!(
+        read_errors("match logs one").contains(&format!("output from offset {} to", output.len()))
+    );
+    cluster.expect_failure("match recording one --output live", "is not saved from offset");
+    assert!(read_errors("match stop one").contains("the results are not saved yet"));
     cluster.expect_failure("match logs one", &format!("is not saved from offset {}", output.len()));
     cluster.expect_failure("match files one --output-dir files", "host host-1: File exists");
 
@@ -220,6 +227,19 @@ async fn damage_under_a_running_agent_is_found_by_a_read_and_repaired() {
         || list_files(&directory, "files").iter().any(|it| it.extension().unwrap() == "damaged"),
         TIMEOUT,
     );
+    wait_for_copy(&cluster, "host-1");
+    kill_hosts(&cluster, &["host-2"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn a_restarted_host_repairs_damage_that_nobody_reads() {
+    let cluster = start_with_ended_match();
+    let directory = get_match_directory(&cluster, "host-1");
+    kill_hosts(&cluster, &["host-1"]);
+    damage_files(&directory);
+    cluster.restart_dead_agents();
+    wait_until(|| list_files(&directory, "files").len() == 2, TIMEOUT);
     wait_for_copy(&cluster, "host-1");
     kill_hosts(&cluster, &["host-2"]);
     assert_complete_results(&cluster);

@@ -12,6 +12,7 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_results::{Goal, MatchCopy, list_holders};
 
+use super::previous_release::is_previous_release;
 use super::reconciliation::Reconciliation;
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
@@ -70,7 +71,9 @@ impl ApiState {
                 list_holders(record).any(|name| can_stay(name, AgentCondition::Live)),
             )
         });
-        let has_target = hosts.0.keys().any(|name| can_stay(name, AgentCondition::Silent));
+        let has_target = hosts.0.iter().any(|(name, host)| {
+            can_stay(name, AgentCondition::Silent) && !is_previous_release(&host.record.value)
+        });
         // The matches that a failed scan has listed are still copied.
         let errors: Vec<_> = stream::iter(0..records.len())
             .map(|index| self.hand_over_match(&records[index], has_target))

@@ -27,7 +27,7 @@ use understudy_results::Stream;
 
 use self::limits::DownloadPermit;
 pub(super) use self::orders::{handle_order, read_part};
-pub(super) use self::previous_release::{__path_copy_results, copy_results};
+pub(super) use self::previous_release::{__path_copy_results, copy_results, is_previous_release};
 pub use self::schedule::run_reconciler;
 use self::streams::StreamReader;
 use super::error::{ApiResult, RequestError};

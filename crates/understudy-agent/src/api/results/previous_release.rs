@@ -31,7 +31,7 @@ use crate::disk::FILE_TIMEOUT;
 /// Ends the error with which such a host says that it lacks bytes of a running match.
 const NO_MEMBER_REASON: &str = "has no member of the match";
 
-pub(super) fn is_previous_release(host: &HostRecord) -> bool {
+pub(in crate::api) fn is_previous_release(host: &HostRecord) -> bool {
     host.compatibility_class.starts_with("peer4-")
 }
 

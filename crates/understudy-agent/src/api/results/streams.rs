@@ -68,9 +68,10 @@ impl StreamReader {
         Ok(Self { outcome, stream })
     }
 
-    /// Returns the number of bytes that a download has: the saved ones while the match runs, and else all.
+    /// Returns the number of bytes that a download has: all, except those that a running match has added
+    /// since a quorum synced it.
     pub fn get_length(&self) -> u64 {
-        match has_member(&self.outcome) {
+        match has_member(&self.outcome) && self.outcome.survey.has_reached_quorum() {
             true => self.outcome.survey.get_saved_length(self.stream),
             false => self.outcome.survey.get_length(self.stream),
         }
@@ -84,7 +85,8 @@ impl StreamReader {
             .is_some_and(|it| offset >= it[self.stream as usize])
     }
 
-    /// Returns the bytes at `offset`. They are empty only from [`Self::get_length`] on.
+    /// Returns the bytes at `offset`. They are empty from [`Self::get_length`] on, and in the unsaved output
+    /// of a running match, which a client may follow.
     pub async fn read_bytes(&mut self, offset: u64) -> ApiResult<Bytes> {
         if let Ok(bytes) = self.read_saved_bytes(offset).await {
             return Ok(bytes);
@@ -120,11 +122,12 @@ impl StreamReader {
                 format!("cannot read {subject} from offset {offset} on: {}", reasons.join("; "));
             return Err(self.outcome.create_error(&problem, true));
         }
-        if has_member(&self.outcome) || self.is_at_end(offset) {
+        let is_withheld = stream == Stream::Recording && offset < self.get_length();
+        if (has_member(&self.outcome) && !is_withheld) || self.is_at_end(offset) {
             return Ok(Bytes::new());
         }
         let problem = match offset < survey.get_length(stream)
-            && survey.find_final_lengths().is_some()
+            && (has_member(&self.outcome) || survey.find_final_lengths().is_some())
         {
             true => format!(
                 "{subject} is not saved from offset {offset} on: fewer than {} disks have synced it",

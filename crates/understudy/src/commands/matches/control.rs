@@ -123,6 +123,13 @@ pub async fn signal_match(client: &ApiClient, arguments: SignalArguments) -> Res
 
 pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<()> {
     let summary = client.stop_match(&arguments.name, *arguments.timeout).await?;
+    // The match has ended even if this request fails.
+    let reason = client.get_match(&arguments.name).await.ok().and_then(|details| details.reason);
+    if reason.is_some_and(|reason| reason.ends_with("not saved yet")) {
+        eprintln!(
+            "warning: the results are not saved yet; keep the hosts running until `match files` succeeds"
+        );
+    }
     if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }
 }
 

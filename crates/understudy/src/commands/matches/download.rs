@@ -73,6 +73,14 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
                 let has_caught_up =
                     chunk.bytes.is_empty() || end_offset.is_some_and(|end| query.offset >= end);
                 if chunk.is_complete || (has_caught_up && !arguments.follow) {
+                    if let Some(length) =
+                        chunk.length.filter(|it| chunk.bytes.is_empty() && *it > query.offset)
+                    {
+                        eprintln!(
+                            "warning: the output from offset {} to {length} is withheld until a second disk has synced it",
+                            query.offset
+                        );
+                    }
                     return Ok(());
                 }
                 answered_at = Instant::now();
