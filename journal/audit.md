@@ -333,3 +333,25 @@ A primary that suspects its backup may prepare a successor on the host of that b
 
 The simulator had no check for this, so every earlier count of clean seeds says nothing about it. With the check, 325 of 40,000 seeds failed, and 48 after that fix. The two that I replayed migrated a primary to its own host, which is now
 no target. I did not find out which commit introduced either path. Only the two scenarios were run again, not the whole audit or the million seeds.
+
+## The run after the new results store, file trees and time slices
+
+The audited build was a development build of `3f826a12` without its last two changes of time slices, `5302361c` and `c1b7345b`. It has the recovery from a data loss of the arbiter, the results store, the immutable
+root, the new TCP streams, time slices and zones. All 90 scenarios passed in 896 s with `--jobs 3`, with 4,207 changes of epoch, 2,103,133 inputs and 1,703,001 updates, at load averages of 47 to 179 on 32 cores.
+The longest freeze outside an exempt period was 2.28 s. No limit, load or seed was changed.
+
+### Stored output
+
+`P1.console` read the one console file of a host. The results store keeps chunks with offsets instead, and `2f246888` ported the check by joining them up to their first gap.
+
+| Weakness of that port | Correction in `441ea6d2` |
+|---|---|
+| It ignored chunks behind a gap, and a wrong chunk that a later one covered | Each chunk must equal the final output at its offset. A 55th planted violation tests that |
+| `match logs` now omits what only one disk has, so it no longer showed what a primary without a backup had written | The two `hold_console_output` scenarios also read the chunks of that primary |
+
+I expected the copy of a spare to start behind a gap, which would have made the check empty. It does not: all 80 reads started at offset 0. The eight scenarios that read chunks pass with the correction on `010d667a`.
+
+### What the audit cannot see
+
+Its server has one thread, and its scenarios neither roll back the arbiter nor damage stored results. So this run says little about time slices, that recovery or the repair of results.
+Separate tests found regressions in the same build while the audit passed: a thread that fills large buffers stalled the tick, and all copies of an ended match could be in one rack.
