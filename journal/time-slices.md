@@ -90,9 +90,15 @@ A tick that timed a parallel loop measured 0.01 to 0.03 ms of 70 ms. Each run of
 | Keys with the index of the switch, and whether the thread woke another | 0.96 and 0.71. A handoff in every fourth tick gave the job the key of an idle run |
 | One estimate for all the switches between two clock reads (kept) | 0.92 and 0.94; 0.89 with 16. The rest is idle rounds after the read |
 
+## Long copies
+
+At first a `rep movs` counted as no branch. An independent test ran two threads that fill and copy 16 MiB in a loop: their first slice would have taken minutes, and the match sent no tick.
+Charging rcx once before the instruction was rejected, since a write to a watched page interrupts it only on the hosts that have translated that page, and they would charge the rest again.
+Each iteration that begins with a multiple of 4,096 in rcx now counts. A shorter repetition costs six more instructions, and a longer one two exits from the cache.
+
 ## Left
 
 - A native thread is still preempted by the CPU timer after 1 s, and its recording may end there. That needs a thread which was short for 10 s, or a single thread with a timer. Logging a snapshot would close it.
 - For the same reason the first long job of a thread that has become native stalls the tick. In Go that can be any goroutine.
-- A slice is a count, not a time. A long `rep movs`, or a loop with a huge body, prolongs it until the count is calibrated.
+- A slice is a count, not a time. A loop with a huge body prolongs it until the count is calibrated. Time in syscalls is not counted: a loop of reads of 1 MiB leaves 2 to 3 ticks a second, as before the slices.
 - A job that fills the core is reported as saturation, although the tick is on time.

@@ -36,7 +36,7 @@ fn check_background_job(command: &str) -> Duration {
 
 #[test]
 fn a_background_job_delays_no_tick() {
-    for arguments in ["sort 150", "sum 3000"] {
+    for arguments in ["sort 150", "sum 3000", "copy 300"] {
         let gap = check_background_job(&format!("background_job.c {arguments}"));
         assert!(gap <= Duration::from_millis(45), "{arguments}: a gap of {gap:?}");
     }

@@ -79,6 +79,12 @@ pub enum ExitKind {
         is_conditional: bool,
     },
     SliceEnd,
+    /// A long repetition begins. The code at `offset` in the cache runs it up to a [`Self::RepetitionEnd`].
+    RepetitionStart {
+        offset: u32,
+        element_bytes: u8,
+    },
+    RepetitionEnd,
     /// The bytes of a block have changed.
     ChangedCode,
 }
@@ -191,7 +197,7 @@ pub fn get_table_entry(table: u64, guest_address: u64) -> u64 {
     table + 8 * (guest_address & 0xffff)
 }
 
-fn get_offset(address: u64) -> u32 {
+pub fn get_offset(address: u64) -> u32 {
     (address - CODE_CACHE.start) as u32
 }
 

@@ -10,8 +10,9 @@ use iced_x86::{
 use super::block::{Block, GuestInstruction, InstructionClass, MAX_INSTRUCTION_BYTES};
 use super::cache::{
     CodeCache, CodeWriter, ExitKind, JUMP, R11, RCX, REMAINING_COUNT, RETURN_TABLE, SAVED_BASE,
-    SAVED_R11, SAVED_RCX, SavedRegisters, get_table_entry,
+    SAVED_R11, SAVED_RCX, SavedRegisters, get_offset, get_table_entry,
 };
+use super::repetition::{ITERATION_INTERVAL, find_element_bytes};
 use crate::memory::AddressSpace;
 
 /// rsi, rdi, rbx and rbp, or with an extension bit r14, r15, r11 and r13. No instruction uses all four.
@@ -144,6 +145,9 @@ impl Emitter<'_> {
             self.emit_slice_end(instruction, SavedRegisters::Rcx);
             self.bind_label(counted);
         }
+        if let Some(element_bytes) = find_element_bytes(decoded) {
+            self.emit_long_repetition(instruction, element_bytes);
+        }
         // No other thread runs during a `pause`, so it would only make a slice longer.
         if matches!(decoded.mnemonic(), Mnemonic::Nop | Mnemonic::Pause | Mnemonic::Endbr64) {
         } else if decoded.is_ip_rel_memory_operand() {
@@ -154,6 +158,29 @@ impl Emitter<'_> {
         } else {
             self.cache.copy_instruction(decoded.ip(), bytes);
         }
+    }
+
+    /// Leaves the cache before a repetition that has a counted iteration, without changing a flag.
+    fn emit_long_repetition(&mut self, instruction: &GuestInstruction, element_bytes: u8) {
+        const JUMP_BYTES: u64 = 5;
+        const _: () = assert!(ITERATION_INTERVAL * 16 == 1 << u16::BITS);
+        let (address, code) = (instruction.decoded.ip(), &mut self.cache.code);
+        code.write_store(SAVED_RCX, RCX);
+        code.write_bytes(&[0x48, 0x8d, 0x0c, 0xcd, 0, 0, 0, 0]); // lea rcx, [rcx * 8]
+        code.write_bytes(&[0x48, 0x8d, 0x0c, 0x09]); // lea rcx, [rcx + rcx]
+        code.write_bytes(&[0x66, 0xb9, 0, 0]); // mov cx, 0
+        let is_short = self.emit_short_jump(0xe3); // jrcxz
+
+        let offset = get_offset(self.cache.code.address + JUMP_BYTES);
+        let kind = ExitKind::RepetitionStart { offset, element_bytes };
+        let start = self.cache.create_exit(address, kind, SavedRegisters::Rcx);
+        let end = self.cache.create_exit(address, ExitKind::RepetitionEnd, SavedRegisters::None);
+        self.cache.code.write_relative(JUMP, start);
+        self.cache.add_origin(address, None);
+        self.cache.code.write_bytes(self.block.get_bytes(instruction));
+        self.cache.code.write_relative(JUMP, end);
+        self.bind_label(is_short);
+        self.cache.code.write_load(RCX, SAVED_RCX);
     }
 
     /// Emits an instruction whose memory operand is relative to `rip`, and so out of reach from the cache.

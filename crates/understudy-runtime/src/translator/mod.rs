@@ -1,13 +1,14 @@
 //! A binary translator that stops a thread after a given number of branches.
 //!
-//! Translated code has the effects of native code. It counts backward jumps, indirect jumps, returns and atomic
-//! instructions, and stops before the first of them that exceeds the count. That point depends on guest state
-//! alone, so the code cache is no part of a snapshot, and may be flushed at any time.
+//! Translated code has the effects of native code. It counts backward jumps, indirect jumps, returns, atomic
+//! instructions and parts of long copies, and stops before the first of them that exceeds the count. That point
+//! depends on guest state alone, so the code cache is no part of a snapshot, and may be flushed at any time.
 //! journal/time-slices.md has the design and its measurements.
 
 mod block;
 mod cache;
 mod emit;
+mod repetition;
 mod stress;
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use self::cache::{
 };
 use self::emit::Emitter;
 pub use self::stress::enable_stress_mode;
-use crate::cpu::{self, Context, Exit};
+use crate::cpu::{self, CODE_CACHE, Context, Exit};
 use crate::memory::{AddressSpace, align_down, code_watch};
 
 /// A page that changes this often in one period is no longer watched. Its blocks check their bytes instead.
@@ -43,6 +44,8 @@ enum Dispatch {
     AddJumpTarget,
     /// Runs one instruction natively, without counting it.
     Step,
+    /// Runs a part of the long repetition at which it is, with the code at `host_address`.
+    Repeat { host_address: u64, element_bytes: u8 },
     /// Returns this exit, or `None` for the end of the slice.
     Stop(Option<Exit>),
 }
@@ -82,6 +85,13 @@ impl Translator {
                     None if cpu::get_tick_count() == start_tick => Dispatch::Enter,
                     exit => return exit.or(Some(Exit::Tick)),
                 },
+                Dispatch::Repeat { host_address, element_bytes } => self.run_repetition(
+                    context,
+                    memory,
+                    host_address,
+                    element_bytes,
+                    remaining_count,
+                ),
                 dispatch => match self.resolve_block(context.registers.rip, memory, dispatch) {
                     Ok(address) => self.run_cache(context, memory, address, remaining_count),
                     Err((class, next_address)) => {
@@ -226,6 +236,10 @@ fn leave_cache(cache: &mut CodeCache, context: &mut Context) -> Dispatch {
     match exit.kind {
         ExitKind::Link { .. } => Dispatch::Connect(index),
         ExitKind::SliceEnd => Dispatch::Stop(None),
+        ExitKind::RepetitionStart { offset, element_bytes } => {
+            Dispatch::Repeat { host_address: CODE_CACHE.start + u64::from(offset), element_bytes }
+        }
+        ExitKind::RepetitionEnd => Dispatch::Enter,
         ExitKind::ChangedCode => {
             cache.remove_block(exit.target);
             Dispatch::Enter
