@@ -24,6 +24,8 @@ pub struct StepMeasurement {
     pub cost_update: Option<Box<CostUpdate>>,
     /// Unless it is empty, the content of the [`crate::log::Event::SliceUpdate`] of the next record.
     pub slice_update: SliceUpdate,
+    /// The time slices that threads have used up.
+    pub slice_count: u64,
 }
 
 impl StepMeasurement {

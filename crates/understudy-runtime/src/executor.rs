@@ -149,6 +149,7 @@ impl<'a> Executor<'a> {
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
             status.measurement = self.finish_computation(record.header.is_late, &status);
             status.measurement.slice_update = self.finish_slices();
+            status.measurement.slice_count = self.slice_count;
         }
         status.file_request = self.file_request;
         status.wants_clock_sample = self.task.start_up.is_sample_requested;

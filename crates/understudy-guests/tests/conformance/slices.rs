@@ -18,18 +18,12 @@ fn check_background_job(command: &str) -> Duration {
         ..RunnerOptions::default()
     };
     let mut runner = LocalRunner::new(guest.program.clone(), options).unwrap();
-    let mut slice_count = 0;
-    runner
-        .run_until(TIMEOUT, |transcript| {
-            slice_count += u64::from(transcript.status.has_unfinished_slices);
-            transcript.status.exit_status.is_some()
-        })
-        .unwrap();
+    runner.run_until(TIMEOUT, |transcript| transcript.status.exit_status.is_some()).unwrap();
     let transcript = runner.get_transcript();
     let stderr = String::from_utf8_lossy(&transcript.stderr);
     assert_eq!(transcript.status.exit_status, Some(Exited(0)), "{stderr}");
     assert_eq!(String::from_utf8_lossy(&transcript.stdout), guest.run_natively(&Exited(0)));
-    assert!(slice_count >= 50, "only {slice_count} slices");
+    assert!(transcript.slice_count >= 50, "only {} slices", transcript.slice_count);
     check_replay(&runner, transcript.status.step.0 / RESTORE_COUNT);
     Duration::from_micros(stderr.split_whitespace().nth(1).unwrap().parse().unwrap())
 }

@@ -27,6 +27,8 @@ pub struct PlayerTranscript {
 pub struct Transcript {
     /// The status of the latest step, without its measurement.
     pub status: StepStatus,
+    /// The time slices that threads have used up.
+    pub slice_count: u64,
     /// The standard output.
     pub stdout: Vec<u8>,
     /// The standard error.
@@ -92,6 +94,7 @@ impl Transcript {
         self.digest = extend_digest(self.digest, &output);
         self.memory_digests.extend(output.status.memory_digest);
         self.preemption_count += u64::from(output.status.was_preempted);
+        self.slice_count += output.status.measurement.slice_count;
         self.status = StepStatus { measurement: Default::default(), ..output.status };
         Ok(())
     }
