@@ -142,6 +142,7 @@ fn the_messages_between_agents_have_not_changed_under_their_version() {
         "agent/src/transfer/messages.rs",
         "network/src/datagram.rs",
         "protocol/src/peer.rs",
+        "protocol/src/replication",
         "supervisor/src/chunk.rs",
     ];
     assert_unchanged("PEER_PROTOCOL_VERSION", &list_definitions(&type_paths, &constant_paths));
