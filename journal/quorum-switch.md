@@ -42,7 +42,7 @@
 
 - `peer_outbox.rs` and `preview_socket.rs` use the new messages. Read the preview socket at a suspicion, and before a `Seal` or `Configuration` is handled.
 - `is_urgent` selects the queue, so that background claims never delay a takeover. Delete write probes.
-- Map an unverified or unproven record to `RecordLost`. `Restore` must not replace a stored end. `cluster recover-arbiter` must raise the generation, or closed replicas stay closed.
+- Map an unverified or unproven record to `RecordLost`. `Restore` must not replace a stored end. `cluster accept-records` must raise the generation, or closed replicas stay closed.
 - Call `request_record` when the content of the arbiter changes, and when a route of a later epoch is given out. Call `record_agent_removal` as today.
 
 **4. Simulator and benchmarks.** Make the quorum promises the default, and read leases from the new messages. Port each scenario's outcome before its mechanism is deleted. Delete the model of the old protocol.
@@ -65,3 +65,16 @@
 | Learners in the record | A successor knows a removed member only once that offers itself. One that is still paused 0.7 s after a takeover cannot vote |
 | A background repair of the only verifier | A member of two whose memory differs is overwritten in place, so output waits for the last part of that snapshot |
 | Keepalives slower than 100 ms | An idle match sends 60 datagrams a second |
+
+## What the other new parts need from the switch
+
+| Part | Need |
+|---|---|
+| Seeds | The last two fixes of the module have had only 1,000 seeds. Run several hundred thousand first, and the large model searches after any change of a rule |
+| Simulator | The branches of the checkers for three and four members have never seen such a record. The `detects_*` tests of `quorum_promises.rs` use real violations of the old protocol, so each needs a `Defect`. Delete `checker/{spares,racks}.rs`. Retest seeds 26157, 33202, 28472 and 34627 of `--profile quorum`, which the old protocol fails for unknown causes. The simulated program never has unfinished slices |
+| Benchmarks | `list_affected_matches` and `wait_for_copies` count two members and three copies. `bench quorum` does not measure T6 |
+| Detector | It waits 100 ms longer when several racks fail, which gives freezes of about 185 ms |
+| Data loss of the arbiter | Replace `replica/restoration.rs` by rules 32 to 35. Keep the guard and `RecordLost` of `shard/arbitration.rs`. `supersedes_record` ranks by epoch, so a new generation would replace a stored end. `accept_unverified_record` must advance the generation. Measure 6,000 claims with the guard and the larger record on a quiet machine |
+| Files | An offer that is not in the foreground must finish `complete_tree` before its member counts |
+| Results | The quorum of disks is `min(members, 3)` in `api/results/cluster.rs`; use the module's function. `choose_final_replica` must choose a member that has a process |
+| Time slices | Keep the trigger of `find_trigger` for unfinished slices, the flush of such records, and `take_events`. A lazy follower does not slow the slices yet |
