@@ -95,6 +95,7 @@ A tick that timed a parallel loop measured 0.01 to 0.03 ms of 70 ms. Each run of
 At first a `rep movs` counted as no branch. An independent test ran two threads that fill and copy 16 MiB in a loop: their first slice would have taken minutes, and the match sent no tick.
 Charging rcx once before the instruction was rejected, since a write to a watched page interrupts it only on the hosts that have translated that page, and they would charge the rest again.
 Each iteration that begins with a multiple of 4,096 in rcx now counts. A shorter repetition costs six more instructions, and a longer one two exits from the cache.
+At 32 branches for 4 KiB, the first slice faulted 32 MiB in and gave tick gaps of 45 to 46 ms, so the charge is 128.
 
 ## Left
 

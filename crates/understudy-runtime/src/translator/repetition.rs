@@ -11,8 +11,9 @@ use crate::memory::AddressSpace;
 
 /// A shorter repetition has no counted iteration, and stays in the code cache.
 pub const ITERATION_INTERVAL: u64 = 1 << 12;
-/// The branches that take about as long as a copy of [`ITERATION_INTERVAL`] bytes.
-const BRANCH_COUNT_PER_INTERVAL: u64 = 32;
+/// The branches that stand for a copy of [`ITERATION_INTERVAL`] bytes. The first slice of a thread then writes
+/// 8 MiB, which takes a few milliseconds if every page is new.
+const BRANCH_COUNT_PER_INTERVAL: u64 = 128;
 
 /// Returns the size of an element if `instruction` copies or fills rcx of them.
 pub fn find_element_bytes(instruction: &Instruction) -> Option<u8> {
