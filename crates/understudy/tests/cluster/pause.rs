@@ -133,8 +133,11 @@ async fn match_that_loses_both_members_is_reported_and_not_restarted() {
     let mut report = Report::default();
     let freeze = report.add_recording(experiment.load.finish_load(Ok(())).await.unwrap());
     assert_eq!(freeze.affected.max_ms.0, f64::INFINITY);
+    // The spares survive, but only a member can take over, so the checker must report P6 too.
+    let violations = &report.verdict.violations;
+    assert_eq!(violations.count_violations("P6"), 1, "{report}");
     assert!(
-        report.verdict.violations.counts.keys().all(|kind| kind.get_promise() == "P5"),
+        violations.counts.keys().all(|kind| matches!(kind.get_promise(), "P5" | "P6")),
         "{report}"
     );
     let epochs = &report.recording.unwrap().matches[0].timeline.epochs;
