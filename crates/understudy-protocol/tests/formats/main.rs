@@ -55,6 +55,9 @@ fn read_definitions(path: &Path, includes_constants: bool, definitions: &mut Def
         }
         return;
     }
+    if path.extension().is_some_and(|extension| extension != "rs") {
+        return;
+    }
     let text = fs::read_to_string(path).unwrap_or_else(|error| panic!("{path:?}: {error}"));
     for mut item in syn::parse_file(&text).unwrap().items {
         if let Some(name) = find_name(&item, includes_constants) {
