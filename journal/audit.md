@@ -340,6 +340,9 @@ The audited build was a development build of `3f826a12` without its last two cha
 root, the new TCP streams, time slices and zones. All 90 scenarios passed in 896 s with `--jobs 3`, with 4,207 changes of epoch, 2,103,133 inputs and 1,703,001 updates, at load averages of 47 to 179 on 32 cores.
 The longest freeze outside an exempt period was 2.28 s. No limit, load or seed was changed.
 
+A development build of `51bda66c` then passed all 90 with the correction below, in 457 s with `--jobs 5`, at load averages of 21 to 75.
+It had 4,159 changes of epoch, 1,860,609 inputs and 1,505,740 updates. The later changes of time slices for long copies were not audited.
+
 ### Stored output
 
 `P1.console` read the one console file of a host. The results store keeps chunks with offsets instead, and `2f246888` ported the check by joining them up to their first gap.
