@@ -67,6 +67,7 @@ struct HostWatch(HashMap<String, (AgentId, Option<Instant>)>);
 
 impl HostWatch {
     /// Returns the hosts that have restarted, returned or reached `HOLDER_TIMEOUT` since the previous call.
+    /// A host that is seen for the first time is among them, since it may have restarted after the latest run.
     fn list_changed_hosts(&mut self, state: &ApiState, now: Instant) -> HashSet<String> {
         let mut names = HashSet::new();
         for host in state.node.get_membership().list_hosts() {
@@ -74,7 +75,7 @@ impl HostWatch {
             if host.health != PeerHealth::Failed {
                 let previous = self.0.insert(name.clone(), (agent, Some(now)));
                 names.extend(
-                    previous.is_some_and(|it| it.0 != agent || it.1.is_none()).then_some(name),
+                    previous.is_none_or(|it| it.0 != agent || it.1.is_none()).then_some(name),
                 );
             }
         }
@@ -149,9 +150,11 @@ fn find_repairs(
         entries.entry(copy.get_id()).or_default().request_run(now);
     }
     if !changed_hosts.is_empty() {
-        // A host that returns may have a missing part, or room for a copy.
+        // A host that returns may have a missing part, or room for a copy. A running task may have surveyed it earlier.
         let is_affected = |it: &&mut Entry| {
-            it.due_at.is_some() || it.holders.iter().any(|it| changed_hosts.contains(it))
+            it.is_running
+                || it.due_at.is_some()
+                || it.holders.iter().any(|it| changed_hosts.contains(it))
         };
         entries.values_mut().filter(is_affected).for_each(|entry| entry.request_run(now));
     }
