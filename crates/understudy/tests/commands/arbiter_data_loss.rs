@@ -109,7 +109,13 @@ async fn a_match_plays_on_and_fails_over_after_a_new_etcd_cluster_is_adopted() {
     stop_match(&cluster, "over");
     etcd.add_flags(&["--initial-cluster-token=new"]);
     etcd.replace_data(None).await.unwrap();
-    cluster.expect_failure("match show one", "cluster adopt-etcd");
+    // Until the agent has connected to the new cluster, the error is that etcd does not respond.
+    let names_remedy = || {
+        let output = cluster.create_command("match show one").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("cluster adopt-etcd")
+    };
+    wait_until(names_remedy, TIMEOUT);
     player.increment_count();
 
     cluster.run_command(&format!("cluster adopt-etcd {AGENT_CONFIG}"));
