@@ -2,8 +2,10 @@
 
 import json
 import math
+from bisect import bisect_right
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import groupby, pairwise
+from operator import attrgetter
 
 from outbound_checker import check_outbound
 from record import (
@@ -26,6 +28,8 @@ from record import (
 
 # A paused sender may emit the batch that had passed its lease check, but not keep sending.
 STALE_BURST_SECONDS = 0.25
+# The packet with a new route can be lost or delayed while later output arrives.
+ROUTE_DELAY_SECONDS = 0.25
 CLOSE_REASONS_AFTER_EXIT: dict[str, list[str | None]] = {
     "proxy-udp": [None],
     "proxy-tcp": ["end of file"],
@@ -101,10 +105,20 @@ def check_packets(session: Session) -> Iterator[Violation]:
             yield Violation("P2.acknowledged", detail)
 
 
+def list_current_routes(routes: list[Members], start: float, end: float) -> list[Members]:
+    """Returns those of the sorted `routes` of one epoch that were announced for a period."""
+    first_index = bisect_right(routes, start, key=attrgetter("time"))
+    end_index = bisect_right(routes, end + ROUTE_DELAY_SECONDS, key=attrgetter("time"))
+    return routes[max(0, first_index - 1) : max(1, end_index)]
+
+
 def check_output_commit(
-    record: Record, session: Session, members: dict[int, Members]
+    record: Record, session: Session, routes: dict[int, list[Members]]
 ) -> Iterator[Violation]:
-    """No output may reflect an input that was first sent while the backup could not receive it."""
+    """No output may reflect an input that was first sent while no commit quorum could receive it.
+
+    A commit quorum has the primary and lacks at most one member, so it has a follower of the route.
+    """
     outputs = [(u.time, u.epoch, u.applied_count) for u in session.updates]
     outputs += [(p.time, p.epoch, p.acknowledged_count) for p in list_sealed_packets(session)]
     for time, epoch, count in outputs:
@@ -113,13 +127,23 @@ def check_output_commit(
         sent_time = session.inputs[count - 1].time
         for hold in record.holds:
             if covers_period(hold, session.match, sent_time, time):
-                yield Violation("P1.unprotected", f"input {count} answered with no backup", time)
-        for outage in record.outages if epoch in members else []:
-            is_member = {members[epoch].primary, members[epoch].backup}.issuperset(outage.hosts)
-            is_affected = is_member and outage.epoch in (None, epoch)
-            if is_affected and covers_period(outage, session.match, sent_time, time):
-                detail = f"{members[epoch]} answered input {count} with {outage.hosts} down"
-                yield Violation("P1.commit", detail, time)
+                yield Violation("P1.unprotected", f"input {count} answered with no quorum", time)
+        outages = [
+            set(outage.hosts)
+            for outage in record.outages
+            if outage.epoch in (None, epoch)
+            and covers_period(outage, session.match, sent_time, time)
+        ]
+        if not outages or epoch not in routes:
+            continue
+        current_routes = list_current_routes(routes[epoch], sent_time, time)
+        if all(
+            any(outage <= {route.primary, follower} for outage in outages)
+            for route in current_routes
+            for follower in route.hosts[1:]
+        ):
+            detail = f"{current_routes[-1]} answered input {count} with {outages} down"
+            yield Violation("P1.commit", detail, time)
 
 
 def list_freezes(record: Record, session: Session) -> Iterator[tuple[float, float]]:
@@ -189,13 +213,13 @@ def check_stale_commits(sessions: list[Session]) -> Iterator[Violation]:
                 yield Violation("P4.stale", f"{packet} commits after a later epoch", packet.time)
 
 
-def check_epochs(
-    sessions: list[Session], routes: list[Members], members: dict[int, Members]
-) -> Iterator[Violation]:
+def check_epochs(sessions: list[Session], routes: list[Members]) -> Iterator[Violation]:
+    senders: dict[int, str] = {}
     for route in routes:
-        if route != members[route.epoch] or route.primary == route.backup:
-            yield Violation("P4.members", f"{route} and {members[route.epoch]}")
-    senders = {epoch: route.primary for epoch, route in members.items()}
+        if senders.setdefault(route.epoch, route.primary) != route.primary:
+            yield Violation("P4.members", f"{route} and the primary {senders[route.epoch]}")
+        if len(set(route.hosts)) < max(2, len(route.hosts)):
+            yield Violation("P4.members", f"{route} lacks a follower or repeats a host")
     for sealed in (sealed for session in sessions for sealed in list_sealed_packets(session)):
         if senders.setdefault(sealed.epoch, sealed.host) != sealed.host:
             detail = f"{sealed.host} and {senders[sealed.epoch]} send in epoch {sealed.epoch}"
@@ -263,10 +287,9 @@ def check_record(record: Record) -> list[Violation]:
 
     for match, outcome in record.outcomes.items():
         sessions = [session for session in record.sessions if session.match == match]
-        routes = [route for session in sessions for route in session.routes]
-        routes += record.listed_members.get(match, [])
-        members = {route.epoch: route for route in routes}
-        add_violations(match, check_epochs(sessions, routes, members))
+        routes = sorted(route for session in sessions for route in session.routes)
+        epoch_routes = {epoch: list(group) for epoch, group in groupby(routes, attrgetter("epoch"))}
+        add_violations(match, check_epochs(sessions, routes + record.listed_members.get(match, [])))
         add_violations(match, check_stale_commits(sessions))
         add_violations(match, check_history(sessions, outcome))
         add_violations(match, check_outcome(outcome))
@@ -277,6 +300,6 @@ def check_record(record: Record) -> list[Violation]:
             add_violations(subject, check_updates(session))
             add_violations(subject, check_packets(session))
             add_violations(subject, check_close_packets(session))
-            add_violations(subject, check_output_commit(record, session, members))
+            add_violations(subject, check_output_commit(record, session, epoch_routes))
             add_violations(subject, check_completion(record, session))
     return [*found.values(), *(Violation(*failure) for failure in record.failed_expectations)]

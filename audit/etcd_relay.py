@@ -1,11 +1,30 @@
 """A relay between the agents and etcd, which delays single gRPC requests and passes all others."""
 
+import json
+import re
 import socket
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 HTTP2_PREFACE_BYTES, FRAME_HEADER_BYTES, DATA_FRAME_TYPE = 24, 9, 0
+
+
+class RecordWrite(NamedTuple):
+    name: str
+    epoch: int
+    primary: str
+
+
+def list_record_writes(request: bytes) -> list[RecordWrite]:
+    """Returns the match records in `request`. Each is an array of a descriptor, an epoch and members."""
+    text, writes = request.decode("latin-1"), []
+    for found in re.finditer(r'matches/(match-\d+).{2,4}?(\{"version")', text, re.DOTALL):
+        with suppress(ValueError):  # The record continues in the next frame.
+            _, epoch, primary, *_ = json.JSONDecoder().raw_decode(text, found.start(2))[0]["value"]
+            writes.append(RecordWrite(found[1], epoch, primary[1][1]))
+    return writes
 
 
 def start_thread(function: Callable[..., None], *arguments: object) -> None:
@@ -61,6 +80,25 @@ class EtcdRelay:
     def hold_requests(self, is_selected: Callable[[bytes], bool]) -> None:
         """Delays each request whose body satisfies `is_selected`, until `release_requests`."""
         self.is_selected = is_selected
+
+    def hold_writes(self, is_selected: Callable[[RecordWrite], bool]) -> None:
+        self.hold_requests(lambda request: any(map(is_selected, list_record_writes(request))))
+
+    def list_held_writes(self) -> list[RecordWrite]:
+        with self.lock:
+            return [w for frames in self.held_frames.values() for w in list_record_writes(frames)]
+
+    def hold_only_writes_of(self, primary: str) -> None:
+        """Keeps delaying the records that name `primary`, and forwards all others."""
+        self.hold_writes(lambda write: write.primary == primary)
+        self.release_selected_requests(
+            lambda request: all(write.primary != primary for write in list_record_writes(request))
+        )
+
+    def release_writes_of(self, primary: str) -> None:
+        self.release_selected_requests(
+            lambda request: any(write.primary == primary for write in list_record_writes(request))
+        )
 
     def release_selected_requests(self, is_selected: Callable[[bytes], bool]) -> None:
         """Forwards the delayed requests that satisfy `is_selected`, and keeps the others."""

@@ -55,7 +55,8 @@ static uint64_t *scratch, scratch_values[SCRATCH_PAGES];
 static int udp_socket;
 static const char *fixed_loop;  // The value of GAME_LOOP, or NULL.
 static volatile sig_atomic_t is_exiting, signal_count;
-// A scenario finds this page by its marker, and changes `value` in one replica.
+// A scenario finds this page by its marker, and changes `value` in one replica. With the highest
+// bit set, each later tick reports the damage to the players.
 static volatile struct {
     uint64_t marker[2], value;
 } drift_source __attribute__((aligned(4096)));
@@ -221,6 +222,7 @@ static void run_tick(uint64_t kind, uint64_t drift_interval, FILE *tick_file) {
     state.realtime_ns = read_clock(CLOCK_REALTIME);
     uint64_t entropy = mix_hash(mix_hash(world_digest, read_random()), __rdtsc());
     entropy ^= drift_source.value;
+    if (drift_source.value >> 63) kind = KIND_CORRUPT_MEMORY;
     if (drift_interval != 0 && state.tick % drift_interval == 0) entropy ^= read_hardware_random();
     for (int count = 0; count < PAGES_PER_TICK; count++) {
         size_t page = entropy % page_count;

@@ -10,12 +10,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from local_cluster import Cluster, wait_until
 from player_process import PlayerGroup, PlayerProcess, wait_for_closes, wait_for_inputs
 from players import Player, Recorder
 from protocol_player import ProtocolPlayer
-from record import GAME_PORT, Interval, Members, Outcome, Record
+from record import GAME_PORT, Interval, Members, Outcome, Record, get_seal_quorum_size
 from recording_backend import BACKEND_PORT, Backend
 
 # The arena in MiB and the inputs per second of each player, in rotation over the matches.
@@ -58,6 +59,11 @@ class Harness:
         self.pool = ThreadPoolExecutor(16)
         self.start_options: list[str] = []  # Further options of every `match start`.
         self.backend: Backend | None = None
+        self.copy_count = 4
+        self.has_page_spares = False
+        self.drained_hosts: set[str] = set()
+        # The members of each match when `wait_for_copies` last returned.
+        self.protected_members: dict[str, list[str]] = {}
 
     def start_backend(self) -> None:
         """Makes every match that starts from now on call the backend."""
@@ -70,6 +76,15 @@ class Harness:
     def disable_second_spares(self) -> None:
         """Precedes `start_fleet` in a scenario whose faults need a host without a copy of the match."""
         self.cluster.options += ["--second-spares", "false"]
+        self.copy_count = min(self.copy_count, 3)
+
+    def set_copy_count(self, copy_count: int) -> None:
+        self.start_options += ["--copies", str(copy_count)]
+        self.copy_count = copy_count
+
+    def enable_page_spares(self) -> None:
+        self.start_options += ["--spare", "pages"]
+        self.copy_count, self.has_page_spares = 2, True
 
     def start_fleet(
         self, host_count: int, rack_count: int = 0, match_count: int = 6, has_etcd: bool = False
@@ -82,6 +97,7 @@ class Harness:
         list(self.pool.map(self.start_match, names, range(match_count)))
         if names:
             self.connect_matches(names)
+            self.wait_for_copies()
         return self.cluster
 
     def build_start_command(
@@ -165,21 +181,41 @@ class Harness:
         ]
 
     def get_members(self, name: str) -> Members:
-        """Returns the members of the latest epoch that was announced to a player."""
+        """Returns the latest route that was announced to a player."""
         return max(max(s.routes) for s in self.record.sessions if s.match == name and s.routes)
 
     def pick_members(self) -> Members:
         return self.get_members(self.random.choice(self.list_live_matches()))
 
-    def list_matches_on(self, *hosts: str, member_count: int = 1) -> list[str]:
+    def list_member_hosts(self, name: str) -> list[str]:
+        """Returns the members from before the current faults, unless the route names all of them."""
+        if self.copy_count == 2:
+            return list(self.get_members(name).hosts[:2])
+        return self.protected_members[name]
+
+    def pick_fatal_hosts(self) -> list[str]:
+        """Returns the primary of a match, and the fewest followers without which it cannot be sealed."""
+        hosts = self.list_member_hosts(self.random.choice(self.list_live_matches()))
+        follower_count = len(hosts) - get_seal_quorum_size(len(hosts))
+        return [hosts[0], *self.random.sample(hosts[1:], follower_count)]
+
+    def list_matches_without_seal_quorum(self, *failed_hosts: str) -> list[str]:
+        """Returns the matches that cannot continue while `failed_hosts` are down."""
         return [
             name
             for name in self.list_live_matches()
-            if sum(host in hosts for host in self.get_members(name)[1:]) >= member_count
+            if (hosts := self.list_member_hosts(name))[0] in failed_hosts
+            and len(set(hosts) - set(failed_hosts)) < get_seal_quorum_size(len(hosts))
         ]
 
-    def has_no_member_on(self, host: str) -> bool:
-        return not self.list_matches_on(host)
+    def list_matches_needing_claim(self, *failed_hosts: str) -> list[str]:
+        """Returns the matches that lack their primary or a commit quorum without `failed_hosts`."""
+        return [
+            name
+            for name in self.list_live_matches()
+            if (hosts := self.list_member_hosts(name))[0] in failed_hosts
+            or len(set(hosts) - set(failed_hosts)) < min(3, len(hosts))
+        ]
 
     @contextmanager
     def exempt_matches(self, names: list[str], is_held: bool = False) -> Iterator[None]:
@@ -222,18 +258,31 @@ class Harness:
             lambda: all(s.updates and s.updates[-1].applied_count > n for s, n in counts), timeout
         )
 
-    def wait_for_protection(self, has_spare: bool = True) -> None:
-        def list_unprotected() -> list[str]:
-            matches = self.cluster.list_matches()
-            return [
-                json.dumps(match)
-                for match in map(matches.__getitem__, self.list_live_matches())
-                if match["state"] != "protected" or (has_spare and match["spare"] is None)
-            ]
+    def wait_for_copies(self) -> None:
+        """Waits until each match has all the copies for which there are running hosts."""
+        hosts = set(self.cluster.list_running_hosts())
+        host_count = len(hosts - self.drained_hosts)
 
+        def has_all_copies(match: dict[str, Any]) -> bool:
+            return (
+                match["state"] == "protected"
+                and len(match["members"]) >= min(self.copy_count, host_count)
+                and hosts.issuperset(match["members"])
+                and not (self.has_page_spares and host_count > 2 and match["spare"] is None)
+            )
+
+        def list_incomplete_matches() -> list[str]:
+            matches = self.cluster.list_matches()
+            live_matches = [matches[name] for name in self.list_live_matches()]
+            self.protected_members = {match["name"]: match["members"] for match in live_matches}
+            return [json.dumps(match) for match in live_matches if not has_all_copies(match)]
+
+        if not wait_until(lambda: not list_incomplete_matches(), 30, 0.2):
+            raise RuntimeError(f"copies are missing after 30 s: {list_incomplete_matches()}")
+
+    def wait_for_protection(self) -> None:
         self.wait_for_progress()
-        if not wait_until(lambda: not list_unprotected(), 30, 0.2):
-            raise RuntimeError(f"not protected and staged after 30 s: {list_unprotected()}")
+        self.wait_for_copies()
 
     def record_stored_console(self, name: str, host: str, match_id: str = "*") -> None:
         """Records the output that `host` stores for `match logs`, even if it cannot answer now.

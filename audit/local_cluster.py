@@ -112,7 +112,7 @@ class Cluster:
     def record_members(self, name: str, entry: dict[str, Any]) -> None:
         """Records the members in `entry`, a listed match or an entry of its history."""
         if entry["epoch"] and entry["primary"] and entry["backup"]:
-            members = Members(entry["epoch"], entry["primary"], entry["backup"])
+            members = Members(entry["epoch"], time.time(), (entry["primary"], entry["backup"]))
             self.record.listed_members.setdefault(name, []).append(members)
 
     def connect_api(self, host: str) -> http.client.HTTPSConnection:
@@ -126,7 +126,9 @@ class Cluster:
         lines = connection.getresponse().read().decode().splitlines()
         return next(float(line.split()[-1]) for line in lines if line.startswith(f"{series} "))
 
-    def start_etcd(self) -> None:
+    def start_etcd_members(self) -> list[str]:
+        """Returns their client URLs, once they have a leader."""
+        self.etcd_pids = []
         peers = [f"m{port}=http://127.0.0.1:{port + 1}" for port in ETCD_CLIENT_PORTS]
         urls = [f"http://127.0.0.1:{port}" for port in ETCD_CLIENT_PORTS]
         for peer, url in zip(peers, urls, strict=True):
@@ -140,9 +142,20 @@ class Cluster:
             self.etcd_pids.append(process.pid)
         if not wait_until(self.find_etcd_leader, 20):
             raise RuntimeError("etcd elected no leader within 20 s")
+        return urls
+
+    def start_etcd(self) -> None:
+        urls = self.start_etcd_members()
         if self.etcd_relay is not None:
             urls = list(map(self.etcd_relay.add_member, ETCD_CLIENT_PORTS))
         self.options += ["--etcd", ",".join(urls)]
+
+    def restart_etcd_without_data(self) -> None:
+        """Requires that all members are dead."""
+        for directory in self.directory.glob("*.etcd"):
+            shutil.rmtree(directory)
+        self.log_fault("restart etcd with empty disks")
+        self.start_etcd_members()
 
     def find_etcd_leader(self) -> int | None:
         for port, pid in zip(ETCD_CLIENT_PORTS, self.etcd_pids, strict=True):
@@ -165,6 +178,10 @@ class Cluster:
             return connection.getresponse().status == 200
         except OSError:
             return False
+
+    def list_running_hosts(self) -> list[str]:
+        stopped_hosts = {o.hosts[0] for o in self.open_outages.values() if o.match is None}
+        return [host for host in self.hosts if host not in stopped_hosts]
 
     def start_hosts(self, host_count: int, rack_count: int) -> None:
         """With `rack_count` 0, each host has its own rack and can be partitioned."""

@@ -42,7 +42,7 @@ def hold_outbound_streams(harness: Harness) -> None:
     cluster = start_fleet_with_backend(harness, 2, 1)
     for duration in (1, 8, 3):  # 8 s exceed the time after which a silent gateway is replaced.
         names = harness.list_live_matches()
-        _, primary, backup = harness.pick_members()
+        primary, backup = harness.pick_members().hosts[:2]
         with harness.exempt_matches(names):
             cluster.cut_links([(primary, backup)])
             with harness.exempt_matches(names, is_held=True):
@@ -50,7 +50,7 @@ def hold_outbound_streams(harness: Harness) -> None:
                 cluster.kill_hosts(primary)
             cluster.heal_network()
             cluster.restart_hosts(primary, disk="empty")
-        harness.wait_for_protection(has_spare=False)
+        harness.wait_for_protection()
 
 
 @register_scenario

@@ -56,12 +56,16 @@ def list_player_mutations(record: Record, session: Session) -> list[Mutation]:
         append_control_packet(number=2**47, close_reason="unknown")
 
     stale_commit = old_packet._replace(acknowledged_count=len(session.inputs))
-    other_members = {session.match: [first_route._replace(backup="host-99")]}
+    other_route = first_route._replace(hosts=("host-99", *first_route.hosts[1:]))
+    repeating_route = first_route._replace(hosts=(first_route.primary,) * 2)
+    other_members = {session.match: [other_route]}
+    follower_outages = [Interval(start, hosts=(host,)) for host in first_route.hosts[1:]]
     return [
         ("P1.rollback", lambda: updates.insert(index, updates[index - 5])),
         ("P1.chain", lambda: alter_update(entropy=update.entropy ^ 1)),
         ("P1.memory", lambda: alter_update(kind=KIND_CORRUPT_MEMORY)),
-        ("P1.commit", lambda: record.outages.append(Interval(start, hosts=(first_route.backup,)))),
+        ("P1.commit", lambda: record.outages.extend(follower_outages)),
+        ("P1.commit", lambda: record.outages.append(Interval(start, hosts=(first_route.primary,)))),
         ("P1.console", lambda: outcome.log_prefixes.append("1 0\n")),
         ("P1.console", lambda: outcome.stored_chunks.append((100, "1 0\n"))),
         ("P1.unprotected", lambda: record.holds.append(Interval(start))),
@@ -76,7 +80,8 @@ def list_player_mutations(record: Record, session: Session) -> list[Mutation]:
         ("P4.fork", lambda: alter_update(chain=update.chain ^ 1)),
         ("P4.bytes", lambda: append_packet(is_conflicting=True)),
         ("P4.sender", lambda: append_packet(host="host-99")),
-        ("P4.members", lambda: session.routes.append(first_route._replace(primary="host-99"))),
+        ("P4.members", lambda: session.routes.append(other_route)),
+        ("P4.members", lambda: session.routes.append(repeating_route)),
         ("P4.overlap", append_stale_packets),
         ("P4.stale", lambda: packets.append(stale_commit)),
         ("P4.sender", lambda: append_control_packet(host="host-99")),
@@ -163,7 +168,7 @@ def copy_match(record: Record, match: str) -> tuple[Record, Session]:
 def check_planted_violations(
     record: Record, list_mutations: Callable[[Record, Session], list[Mutation]]
 ) -> Iterator[Violation]:
-    match = max(record.sessions, key=lambda session: len(set(session.routes))).match
+    match = max(record.sessions, key=lambda session: len({r.epoch for r in session.routes})).match
     count = len(list_mutations(*copy_match(record, match)))
     for index in range(count):
         mutated, session = copy_match(record, match)

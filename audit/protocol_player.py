@@ -47,7 +47,7 @@ def encode_varint(value: int) -> bytes:
 
 class Route(NamedTuple):
     epoch: int
-    hosts: list[Address]  # The primary, the backup and, if there is one, the spare.
+    hosts: list[Address]  # The primary and one or two followers.
 
 
 class Reader:
@@ -223,8 +223,8 @@ class ProtocolPlayer(Player):
         self.route = route
 
     def record_route(self, route: Route) -> None:
-        primary, backup = (self.host_names[address] for address in route.hosts[:2])
-        self.session.routes.append(Members(route.epoch, primary, backup))
+        hosts = tuple(self.host_names[address] for address in route.hosts)
+        self.session.routes.append(Members(route.epoch, time.time(), hosts))
 
     def receive_messages(self) -> None:
         while self.session.close_reason is None:

@@ -95,9 +95,23 @@ class BackendConnection:
 
 
 class Members(NamedTuple):
+    """The hosts of a route or a listing, with the primary first. A route has at most three."""
+
     epoch: int
-    primary: str
-    backup: str
+    time: float  # When it was received. The members can change within an epoch.
+    hosts: tuple[str, ...]
+
+    @property
+    def primary(self) -> str:
+        return self.hosts[0]
+
+    @property
+    def backup(self) -> str:
+        return self.hosts[1]
+
+
+def get_seal_quorum_size(member_count: int) -> int:
+    return 2 if member_count == 4 else 1
 
 
 @dataclass
@@ -156,7 +170,7 @@ class Outcome:
     memory_drift_step: int | None = None
     is_drift_expected: bool = False
     is_drift_allowed: bool = False  # The scenario changed the memory of a replica.
-    loss_time: float | None = None  # When the scenario killed both members.
+    loss_time: float | None = None  # When the scenario left fewer members than a seal quorum.
     sent_signal_count: int = 0
     received_signal_count: int = 0
     has_exited_early: bool = False

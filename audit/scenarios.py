@@ -73,16 +73,16 @@ def pause_hosts(harness: Harness) -> None:
 
 
 @register_scenario
-def pause_both_members(harness: Harness) -> None:
-    cluster = harness.start_fleet(4)
+def pause_seal_quorums(harness: Harness) -> None:
+    cluster = harness.start_fleet(harness.copy_count + 2)
     for index, duration in enumerate((0.15, 0.3, 1, 2, 12)):
-        hosts = harness.pick_members()[1:]
+        hosts = harness.pick_fatal_hosts()
         cluster.stop_hosts(*hosts)
-        with harness.exempt_matches(harness.list_matches_on(*hosts, member_count=2), is_held=True):
+        with harness.exempt_matches(harness.list_matches_without_seal_quorum(*hosts), is_held=True):
             time.sleep(duration)
         cluster.resume_hosts(hosts[index % 2])
         harness.wait_for_progress()
-        cluster.resume_hosts(hosts[1 - index % 2])
+        cluster.resume_hosts(*hosts)
         harness.wait_for_protection()
     cluster.stop_hosts(*cluster.hosts)
     with harness.exempt_matches(harness.list_live_matches(), is_held=True):
@@ -130,10 +130,10 @@ def fail_two_hosts(harness: Harness, first_role: str, second_role: str) -> None:
         cluster.stop_hosts(first)
         time.sleep(offset)
         cluster.stop_hosts(second)
-        # A match that has announced an epoch with a running member must continue without them.
-        with harness.exempt_matches(harness.list_matches_on(first, second, member_count=2)):
+        # Only a match that has announced no running member may wait, so none of three or four.
+        with harness.exempt_matches(harness.list_matches_without_seal_quorum(first, second)):
             time.sleep(1)
-            is_needed = bool(harness.list_matches_on(first, second, member_count=2))
+            is_needed = bool(harness.list_matches_without_seal_quorum(first, second))
         if is_needed:
             cluster.resume_hosts(second)
         harness.wait_for_progress()
@@ -158,14 +158,24 @@ def fail_primary_then_spare(harness: Harness) -> None:
     fail_two_hosts(harness, "primary", "spare")
 
 
+def has_distinct_racks(harness: Harness, racks: dict[str, str]) -> bool:
+    return all(
+        len({racks[host] for host in match["members"]}) == harness.copy_count
+        for match in harness.cluster.list_matches().values()
+    )
+
+
 @register_scenario
 def fail_racks_with_etcd_leader(harness: Harness) -> None:
     cluster = harness.start_fleet(8, rack_count=4, match_count=8, has_etcd=True)
     for _ in range(4):
         racks = {host["name"]: host["rack"] for host in cluster.query_json("host", "list")}
         for match in cluster.list_matches().values():
-            match_racks = {racks.get(match[role]) for role in ("primary", "backup", "spare")}
-            harness.expect_true("placement", len(match_racks) == 3, f"shares a rack: {match}")
+            match_racks = {racks[host] for host in match["members"]}
+            harness.expect_true("placement", len(match_racks) >= 3, f"shares a rack: {match}")
+        is_spread = wait_until(partial(has_distinct_racks, harness, racks), 30, 0.2)
+        harness.expect_true("placement", is_spread, "members share a rack after 30 s")
+        harness.wait_for_copies()
         rack = racks[harness.pick_members().primary]
         hosts = [host for host in cluster.hosts if racks[host] == rack]
         if (leader := cluster.find_etcd_leader()) is None:
@@ -173,7 +183,7 @@ def fail_racks_with_etcd_leader(harness: Harness) -> None:
         failure_time = time.time()
         cluster.halt_process(leader, signal.SIGSTOP)
         cluster.stop_hosts(*hosts)
-        harness.exempt_until_etcd_quorum(harness.list_matches_on(*hosts), leader)
+        harness.exempt_until_etcd_quorum(harness.list_matches_needing_claim(*hosts), leader)
         harness.wait_for_progress()
         freeze = time.time() - failure_time
         print(f"  all matches ran {freeze:.2f} s after the loss of {rack}")
@@ -218,7 +228,7 @@ def partition_peers(harness: Harness) -> None:
         ),
     ]
     for inject_fault in faults:
-        inject_fault(*harness.pick_members()[1:])
+        inject_fault(*harness.pick_members().hosts[:2])
         time.sleep(1)
         harness.wait_for_progress(5)
         cluster.heal_network()
@@ -238,10 +248,10 @@ def partition_with_etcd(harness: Harness) -> None:
         harness.wait_for_progress(5)
         cluster.heal_network()
         harness.wait_for_protection()
-    _, primary, backup = harness.pick_members()
+    primary, backup = harness.pick_members().hosts[:2]
     cluster.cut_etcd(backup)
     cluster.stop_hosts(primary)
-    with harness.exempt_matches(harness.list_matches_on(primary, backup, member_count=2), True):
+    with harness.exempt_matches(harness.list_matches_without_seal_quorum(primary, backup), True):
         time.sleep(4)
     cluster.heal_network()
     harness.wait_for_progress()
@@ -256,7 +266,9 @@ def partition_players(harness: Harness) -> None:
         cluster.cut_players(host, directions)
         with harness.exempt_matches(harness.list_live_matches()):
             time.sleep(6)
-            names = [n for n in harness.list_live_matches() if harness.get_members(n)[1] == host]
+            names = [
+                n for n in harness.list_live_matches() if harness.get_members(n).primary == host
+            ]
         harness.expect_true("takeover.silence", not names, f"{names} stay on {host} after 6 s")
         cluster.heal_network()
         harness.wait_for_protection()
@@ -288,7 +300,7 @@ def kill_hosts_with_packet_loss(harness: Harness) -> None:
 
 
 def suspend_arbiter(harness: Harness, pids: list[int]) -> None:
-    """Protected matches play on without the arbiter, and the others send nothing."""
+    """Matches with a commit quorum play on without the arbiter, and the others send nothing."""
     cluster = harness.cluster
     for duration in (4, 1):
         for pid in pids:
@@ -296,9 +308,9 @@ def suspend_arbiter(harness: Harness, pids: list[int]) -> None:
         time.sleep(duration)
         host = harness.pick_members().primary
         cluster.stop_hosts(host)
-        with harness.exempt_matches(harness.list_matches_on(host), is_held=True):
+        with harness.exempt_matches(harness.list_matches_needing_claim(host), is_held=True):
             time.sleep(4)
-        names = harness.list_matches_on(host)
+        names = harness.list_matches_needing_claim(host)
         with harness.exempt_matches(names):
             for pid in pids:
                 cluster.resume_process(pid)
@@ -314,7 +326,7 @@ def suspend_builtin_arbiter(harness: Harness) -> None:
     cluster.halt_process(cluster.get_arbiter_pid(), signal.SIGKILL)
     host = harness.pick_members().primary
     cluster.stop_hosts(host)
-    names = harness.list_matches_on(host)
+    names = harness.list_matches_needing_claim(host)
     with harness.exempt_matches(names):
         with harness.exempt_matches(names, is_held=True):
             time.sleep(2)
@@ -331,10 +343,10 @@ def suspend_etcd_quorum(harness: Harness) -> None:
 
 @register_scenario
 def pause_host_without_arbiter(harness: Harness) -> None:
-    """Both members return while their competing claims wait at the arbiter."""
+    """The primary and the backup return while their competing claims wait at the arbiter."""
     cluster = harness.start_fleet(4)
     for duration in (0.15, 0.3, 1, 0.5, 2):
-        _, primary, backup = harness.pick_members()
+        primary, backup = harness.pick_members().hosts[:2]
         with harness.exempt_matches(harness.list_live_matches()):
             cluster.halt_process(cluster.get_arbiter_pid(), signal.SIGSTOP)
             cluster.cut_links([(primary, backup), (backup, primary)])
@@ -364,7 +376,7 @@ def remove_seed_hosts(harness: Harness) -> None:
                 cluster.restart_hosts(host, disk="empty")
             else:
                 cluster.resume_hosts(host)
-        harness.wait_for_protection(has_spare=False)
+        harness.wait_for_protection()
 
 
 @register_scenario
@@ -375,19 +387,19 @@ def hold_beyond_session_timeout(harness: Harness) -> None:
     with harness.exempt_matches(harness.list_live_matches(), is_held=True):
         time.sleep(33)
     cluster.resume_hosts("host-1")
-    harness.wait_for_protection(has_spare=False)
+    harness.wait_for_protection()
 
 
 @register_scenario
-def lose_both_members(harness: Harness) -> None:
-    cluster = harness.start_fleet(4)
+def lose_seal_quorums(harness: Harness) -> None:
+    cluster = harness.start_fleet(harness.copy_count + 2)
     for disk in ("old", "empty"):
         for host in cluster.hosts:
             cluster.save_disk(host)
             harness.wait_for_protection()
-        hosts = harness.pick_members()[1:]
+        hosts = harness.pick_fatal_hosts()
         cluster.stop_hosts(*hosts)
-        names = harness.list_matches_on(*hosts, member_count=2)
+        names = harness.list_matches_without_seal_quorum(*hosts)
         for name in names:
             harness.record.outcomes[name].loss_time = time.time()
         with harness.exempt_matches(names, is_held=True):
@@ -491,7 +503,7 @@ def exit_during_failovers(harness: Harness) -> None:
     cluster = harness.start_fleet(4, match_count=10)
     for index, offset in enumerate((-0.02, -0.01, -0.007, -0.004, -0.002, 0, 0.05, 0.1, 0.15)):
         name = harness.list_live_matches()[-1]
-        host = harness.get_members(name)[1:][index % 3 == 2]
+        host = harness.get_members(name).hosts[:2][index % 3 == 2]
         if offset >= 0:
             cluster.stop_hosts(host)
             time.sleep(offset)
@@ -615,7 +627,7 @@ def fail_hosts_with_backpressure(harness: Harness) -> None:
             time.sleep(duration)
             cluster.kill_hosts(host)
             cluster.restart_hosts(host, disk="empty")
-        harness.wait_for_protection(has_spare=False)
+        harness.wait_for_protection()
 
 
 @register_scenario
@@ -633,11 +645,11 @@ def change_addresses_during_failovers(harness: Harness) -> None:
 
 @register_scenario
 def resume_removed_hosts(harness: Harness) -> None:
-    """A loss that `host remove` made final stays final when both members return."""
-    cluster = harness.start_fleet(4)
-    hosts = harness.pick_members()[1:]
+    """A loss that `host remove` made final stays final when the members return."""
+    cluster = harness.start_fleet(harness.copy_count + 2)
+    hosts = harness.pick_fatal_hosts()
     cluster.stop_hosts(*hosts)
-    names = harness.list_matches_on(*hosts, member_count=2)
+    names = harness.list_matches_without_seal_quorum(*hosts)
     for name in names:
         harness.record.outcomes[name].loss_time = time.time()
     with harness.exempt_matches(names):
@@ -662,40 +674,41 @@ def resume_removed_hosts(harness: Harness) -> None:
 
 
 @register_scenario
-def resume_sole_survivor(harness: Harness) -> None:
-    """A match that is listed as lost continues when its last member was only paused."""
-    cluster = harness.start_fleet(4)
+def resume_last_needed_member(harness: Harness) -> None:
+    """A match that is listed as lost continues if a member that completes a seal quorum was paused."""
+    cluster = harness.start_fleet(harness.copy_count + 2)
     for is_removed in (False, True):
-        survivor, other = harness.random.sample(harness.pick_members()[1:], 2)
-        cluster.stop_hosts(survivor, other)
-        names = harness.list_matches_on(survivor, other, member_count=2)
+        hosts = harness.pick_fatal_hosts()
+        survivor, *others = harness.random.sample(hosts, len(hosts))
+        cluster.stop_hosts(*hosts)
+        names = harness.list_matches_without_seal_quorum(*hosts)
         with harness.exempt_matches(names, is_held=True):
             if not is_removed:
-                cluster.kill_hosts(other)
-                cluster.restart_hosts(other, disk="empty")
+                cluster.kill_hosts(*others)
+                cluster.restart_hosts(*others, disk="empty")
             time.sleep(11.5)
-            if is_removed:
-                cluster.run_command("host", "remove", other)
+            for host in others if is_removed else []:
+                cluster.run_command("host", "remove", host)
             for match in map(cluster.list_matches().__getitem__, names):
                 harness.expect_true("lost.report", match["ended_at"] is None, f"final: {match}")
         cluster.resume_hosts(survivor)
         harness.wait_for_progress()
-        cluster.resume_hosts(other)
+        cluster.resume_hosts(*others)
         harness.wait_for_protection()
 
 
 @register_scenario
 def pause_proxy_during_failovers(harness: Harness) -> None:
     """The proxy returns to find every host of its route dead."""
-    cluster = harness.start_fleet(6, match_count=2)
+    cluster = harness.start_fleet(7, match_count=2)
     for player in harness.players:
-        player.input_interval = 0.2  # The socket buffer of the stopped proxy must not overflow.
-    match = cluster.list_matches()["match-0"]
+        player.input_interval = 0.4  # The socket buffer of the stopped proxy must not overflow.
+    route = harness.get_members("match-0")
     cluster.halt_process(harness.proxy_pid, signal.SIGSTOP)
     with harness.exempt_matches(harness.list_live_matches()):
-        for host in (match["primary"], match["backup"], match["spare"]):
+        for host in route.hosts:
             cluster.stop_hosts(host)
-            wait_until(partial(harness.has_no_member_on, host), 5)
+            harness.wait_for_copies()
     cluster.resume_process(harness.proxy_pid)
 
 
@@ -890,7 +903,7 @@ def kill_unprotected_primaries(harness: Harness, disk: str) -> None:
     cluster = harness.start_fleet(2, match_count=4)
     for index in range(3):
         names = harness.list_live_matches()
-        _, primary, backup = harness.get_members(names[0])
+        primary, backup = harness.get_members(names[0]).hosts[:2]
         with harness.exempt_matches(names):
             cluster.cut_links([(primary, backup)])
             with harness.exempt_matches(names, is_held=True):
@@ -904,15 +917,18 @@ def kill_unprotected_primaries(harness: Harness, disk: str) -> None:
                 harness.expect_true("P1.exit", state != "ended", f"{names[0]} ended unprotected")
                 cluster.stop_hosts(backup)  # Only `primary` can answer `match logs` now.
                 for name in names:
-                    text = cluster.run_command("match", "logs", name)
-                    harness.record.outcomes[name].log_prefixes.append(text)
-                    # The command omits what only one disk has.
+                    # The command omits what only one disk has, and then exits with 1.
+                    result = cluster.try_command("match", "logs", name)
+                    is_named = "is not saved" in result.stderr or "is withheld" in result.stderr
+                    is_reported = result.returncode == 0 or is_named
+                    harness.expect_true("cli.logs", is_reported, result.stderr)
+                    harness.record.outcomes[name].log_prefixes.append(result.stdout)
                     harness.record_stored_console(name, primary, matches[name]["id"])
                 cluster.kill_hosts(primary)
             cluster.heal_network()
             cluster.resume_hosts(backup)
             cluster.restart_hosts(primary, disk=disk)
-        harness.wait_for_protection(has_spare=False)
+        harness.wait_for_protection()
         harness.log_followers[names[0]].wait(10)
         if disk == "empty" and index == 1:
             harness.collect_outcome("match-0")  # The next iteration erases its last copy.
@@ -1031,18 +1047,18 @@ def fail_hosts_during_precopies(harness: Harness) -> None:
         fail_and_restart(harness, match.get(role, target))
         if (result := migration.result()).returncode == 0:
             moved = json.loads(result.stdout)
-            is_member = target in (moved["primary"], moved["backup"])
+            is_member = target in moved["members"]
             harness.expect_true("migrate", is_member, f"succeeded without {target}: {moved}")
         harness.wait_for_protection()
 
 
 @register_scenario
 def fail_racing_members(harness: Harness) -> None:
-    """Both members seed the one spare after their link is cut, and one of them then fails."""
+    """The primary and the backup both need the third host once their link is cut, and one then fails."""
     cluster = harness.start_fleet(3, match_count=3)
     offsets = (0.03, 0.045, 0.06, 0.08, 0.1, 0.12, 0.16, 0.25, 0.45)
     for offset, is_killed in product(offsets, (False, True)):
-        first, second = harness.random.sample(harness.get_members("match-2")[1:], 2)
+        first, second = harness.random.sample(harness.get_members("match-2").hosts[:2], 2)
         cluster.cut_links([(first, second), (second, first)])
         time.sleep(offset)
         cluster.stop_hosts(first)
@@ -1053,81 +1069,6 @@ def fail_racing_members(harness: Harness) -> None:
         else:
             cluster.resume_hosts(first)
             harness.wait_for_protection()
-
-
-def delay_takeover_claims(
-    harness: Harness, decide_claim: Callable[[EtcdRelay, str, str], None]
-) -> None:
-    """Pauses the primary and delays the claim of the backup, which runs one step meanwhile.
-
-    `decide_claim` receives the relay and the hosts of the primary and of the backup.
-    """
-    relay = harness.cluster.etcd_relay = EtcdRelay()
-    cluster = harness.start_fleet(4, match_count=1, has_etcd=True)
-
-    def is_claim_without(host: str, request: bytes) -> bool:
-        is_record = b"matches/match-0" in request and b'"version"' in request
-        # The quotes distinguish a member from the key of a host that the same batch reads.
-        return is_record and f'"{host}"'.encode() not in request
-
-    for delay in (0, 0.02, 0.1, 0.4, 1, 2.5):
-        harness.wait_for_protection()
-        epoch, primary, backup = harness.get_members("match-0")
-        relay.hold_requests(partial(is_claim_without, primary))
-        cluster.stop_hosts(primary)
-        with harness.exempt_matches(["match-0"], is_held=True):
-            if not wait_until(lambda: relay.held_frames, 3, 0.002):
-                raise RuntimeError(f"{backup} sent no claim within 3 s")
-            cluster.log_fault(f"delay the claim of {backup}")
-            time.sleep(delay)
-            harness.record_stored_console("match-0", backup)
-            members = harness.get_members("match-0")
-            harness.expect_true("P4.claim", members.epoch == epoch, f"{members} precedes its claim")
-        decide_claim(relay, primary, backup)
-    harness.wait_for_protection()
-
-
-@register_scenario
-def win_delayed_claims(harness: Harness) -> None:
-    def decide_claim(relay: EtcdRelay, primary: str, _: str) -> None:
-        relay.release_requests()
-        harness.wait_for_progress()
-        harness.cluster.resume_hosts(primary)
-
-    delay_takeover_claims(harness, decide_claim)
-
-
-@register_scenario
-def lose_delayed_claims(harness: Harness) -> None:
-    """The old primary returns and wins, so the step of the backup is discarded."""
-
-    def decide_claim(relay: EtcdRelay, primary: str, backup: str) -> None:
-        harness.cluster.resume_hosts(primary)
-        harness.wait_for_progress()
-        members = harness.get_members("match-0")
-        harness.expect_true("P4.claim", members.primary == primary, f"{members} has no claim")
-        relay.release_requests()
-        harness.wait_for_protection()
-        harness.record_stored_console("match-0", backup)
-        # The match continues from the pages and the output of the host that ran the step.
-        harness.cluster.run_command("match", "migrate", "match-0", "--to", backup)
-
-    delay_takeover_claims(harness, decide_claim)
-
-
-@register_scenario
-def kill_claimants(harness: Harness) -> None:
-    """The claim of a dead backup arrives before, during or after the claim of the old primary."""
-    offsets = iter((0, 1, 0.1, 0, 0.2, 0))
-
-    def decide_claim(relay: EtcdRelay, primary: str, backup: str) -> None:
-        harness.cluster.stop_hosts(backup)
-        harness.cluster.resume_hosts(primary)
-        time.sleep(next(offsets))
-        relay.release_requests()
-        fail_and_restart(harness, backup)
-
-    delay_takeover_claims(harness, decide_claim)
 
 
 @register_scenario
@@ -1163,8 +1104,8 @@ def return_spares_during_failovers(harness: Harness) -> None:
 
 @register_scenario
 def fail_hosts_during_paced_drains(harness: Harness) -> None:
-    """The draining host or another fails after the first of about 15 moves, and before the last."""
-    cluster = harness.start_fleet(4, match_count=0)
+    """The draining host or another fails after the first of about 20 moves, and before the last."""
+    cluster = harness.start_fleet(6, match_count=0)
     names = [f"match-{index}" for index in range(30)]
     list(harness.pool.map(partial(harness.start_match, profile_index=1), names))
     harness.prepare_matches(names)
@@ -1172,7 +1113,7 @@ def fail_hosts_during_paced_drains(harness: Harness) -> None:
     harness.player_processes = [PlayerProcess(groups[index::3]) for index in range(3)]
 
     def count_members(host: str) -> int:
-        return sum(host in (m["primary"], m["backup"]) for m in cluster.list_matches().values())
+        return sum(host in m["members"] for m in cluster.list_matches().values())
 
     def has_fewer_members(host: str, initial_count: int) -> bool:
         return count_members(host) < initial_count
@@ -1186,6 +1127,7 @@ def fail_hosts_during_paced_drains(harness: Harness) -> None:
         initial_count = count_members(host)
         cluster.log_fault(f"drain {initial_count} members from {host}")
         drain = harness.pool.submit(cluster.try_command, "host", "drain", host, "--timeout", "30s")
+        harness.drained_hosts = {host}
         wait_until(partial(has_fewer_members, host, initial_count), 5, 0.01)
         time.sleep(offset)
         cluster.stop_hosts(failed_host)
@@ -1199,6 +1141,7 @@ def fail_hosts_during_paced_drains(harness: Harness) -> None:
         fail_and_restart(harness, failed_host)
         drain.result()
         cluster.run_command("host", "uncordon", host)
+        harness.drained_hosts = set()
     harness.expect_true("scenario", interrupted_count > 0, "every drain ended before its fault")
     print(f"  {interrupted_count} of 6 faults interrupted a drain")
 

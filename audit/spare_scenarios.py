@@ -1,22 +1,19 @@
-"""Fault schedules for the spare: it lags, drifts, lacks a file, or is named by both members."""
+"""Fault schedules for the spare, the third member: it lags, drifts, lacks a file, or returns."""
 
 import signal
 import struct
 import subprocess
 import time
-from collections.abc import Callable
-from functools import partial
 from itertools import product
 from pathlib import Path
 
-import scenarios
-from etcd_relay import EtcdRelay
 from harness import Harness
 from local_cluster import wait_until
 from record import mix_hash
-from scenarios import SCENARIOS, fail_and_restart, register_scenario
+from scenarios import fail_and_restart, register_scenario
 
 MATCH = "match-0"
+OTHER_MEMBER = {"primary": "backup", "backup": "primary"}
 PAGE_BYTES = 4096
 # The constants of game_files.h.
 FILE_COUNT, FILE_INTERVAL_TICKS = 1000, 4
@@ -34,13 +31,12 @@ def get_hosts(harness: Harness) -> dict[str, str]:
 def fail_both_members_in_turn(harness: Harness, hosts: dict[str, str], first_role: str) -> None:
     """Afterwards all state of MATCH descends from the replica that replaced `first_role`."""
     fail_and_restart(harness, hosts[first_role])
-    fail_and_restart(harness, hosts["backup" if first_role == "primary" else "primary"])
+    fail_and_restart(harness, hosts[OTHER_MEMBER[first_role]])
 
 
 @register_scenario
 def fail_members_with_stopped_spares(harness: Harness) -> None:
     """The only other host has a spare whose process stops, and resumes late or never."""
-    harness.start_options += ["--spare", "replay"]
     cluster = harness.start_fleet(3, match_count=3)
     # The last lag exceeds the 15 s for which the members retain the log.
     schedule = ((0, 0.1), (0.2, 0.03), (0.2, None), (1, 0), (1, None), (4, 0.06), (16.5, 0))
@@ -61,7 +57,6 @@ def fail_members_with_stopped_spares(harness: Harness) -> None:
 @register_scenario
 def fail_members_with_unfed_spares(harness: Harness) -> None:
     """One member or both cannot reach the spare, until the other member fails."""
-    harness.start_options += ["--spare", "replay"]
     cluster = harness.start_fleet(3, match_count=1)
     for lag, role, is_one_link in product((0.15, 2), ("primary", "backup"), (False, True)):
         hosts = get_hosts(harness)
@@ -83,8 +78,11 @@ def wait_for_next_tick(harness: Harness) -> None:
     wait_until(lambda: get_latest_tick(harness) > tick + 1, 3, 0.002)
 
 
-def inject_drift(pid: int) -> None:
-    """Changes `drift_source` of game.c in process `pid`, so that its next tick differs."""
+def inject_drift(pid: int, is_reported: bool) -> None:
+    """Changes `drift_source` of game.c in process `pid`, so that its next tick differs.
+
+    With `is_reported`, a player that receives such a tick violates the rule `P1.memory`.
+    """
     marker = struct.pack("<2Q", mix_hash(1, 2), mix_hash(3, 4))
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
@@ -94,16 +92,14 @@ def inject_drift(pid: int) -> None:
             for address in range(start, end, PAGE_BYTES):
                 memory.seek(address)
                 if memory.read(len(marker)) == marker:
-                    memory.write(struct.pack("<Q", time.time_ns()))
+                    memory.write(struct.pack("<Q", time.time_ns() | is_reported << 63))
                     return
     raise RuntimeError(f"process {pid} has no page that starts with the marker of drift_source")
 
 
-@register_scenario
-def fail_members_with_drifted_spares(harness: Harness) -> None:
+def fail_members_with_drifted_spares(harness: Harness, host_count: int) -> None:
     """The state of the spare changes before or during a failover, and differs in its next tick."""
-    harness.start_options += ["--spare", "replay"]
-    cluster = harness.start_fleet(3, match_count=1)
+    cluster = harness.start_fleet(host_count, match_count=1)
     harness.record.outcomes[MATCH].is_drift_allowed = True
     for offset, role in product((1, 0.05, 0.001, 0, -0.04), ("primary", "backup")):
         hosts = get_hosts(harness)
@@ -112,16 +108,33 @@ def fail_members_with_drifted_spares(harness: Harness) -> None:
             cluster.stop_hosts(hosts[role])
             time.sleep(-offset)
         cluster.log_fault(f"change the memory of {pid} on {hosts['spare']}")
-        inject_drift(pid)
+        # Of three members, the death of the primary can leave one result against one.
+        inject_drift(pid, is_reported=host_count == 4 or offset == 1 or role == "backup")
         if offset > 0:
             wait_for_next_tick(harness)
             time.sleep(offset)
             harness.record_stored_console(MATCH, hosts["spare"])
-        fail_both_members_in_turn(harness, hosts, role)
-        # Only a spare that has run no tick since the change may confirm the seal.
-        drift_count = cluster.list_matches()[MATCH]["drift_count"]
-        detail = f"a spare became the backup {offset} s after it had drifted"
-        harness.expect_true("spare.digest", offset <= 0 or drift_count == 0, detail)
+        if host_count == 3 and offset < 1:
+            # That vote waits for the silent member, until its restart shows that it has no result.
+            with harness.exempt_matches([MATCH]):
+                cluster.stop_hosts(hosts[role])
+                time.sleep(0.5)
+                cluster.kill_hosts(hosts[role])
+                cluster.restart_hosts(hosts[role], disk="empty")
+            harness.wait_for_protection()
+            fail_and_restart(harness, hosts[OTHER_MEMBER[role]])
+        else:
+            fail_both_members_in_turn(harness, hosts, role)
+
+
+@register_scenario
+def fail_one_of_three_members_with_drifted_spares(harness: Harness) -> None:
+    fail_members_with_drifted_spares(harness, 3)
+
+
+@register_scenario
+def fail_one_of_four_members_with_drifted_spares(harness: Harness) -> None:
+    fail_members_with_drifted_spares(harness, 4)
 
 
 def create_game_files(harness: Harness, directory: Path) -> None:
@@ -180,52 +193,8 @@ def fail_hosts_with_changed_declared_files(harness: Harness) -> None:
 
 
 @register_scenario
-def name_spare_in_both_claims(harness: Harness) -> None:
-    """Both members claim with the one spare. One claim is stored, and then one replica stops."""
-    relay = harness.cluster.etcd_relay = EtcdRelay()
-    cluster = harness.start_fleet(3, match_count=1, has_etcd=True)
-
-    def is_claim(required_hosts: list[str], request: bytes) -> bool:
-        is_record = f"matches/{MATCH}".encode() in request and b'"version"' in request
-        return is_record and all(f'"{host}"'.encode() in request for host in required_hosts)
-
-    def holds_claims(hosts: dict[str, str]) -> bool:
-        requests = list(relay.held_frames.values())
-        return all(
-            any(is_claim([hosts[role], hosts["spare"]], request) for request in requests)
-            for role in ("primary", "backup")
-        )
-
-    for winner, stopped in product(("primary", "backup"), ("primary", "backup", "spare")):
-        hosts = get_hosts(harness)
-        time.sleep(0.5)  # The previous epoch writes its history after 0.2 s.
-        epoch = harness.get_members(MATCH).epoch
-        relay.hold_requests(partial(is_claim, [hosts["spare"]]))
-        with harness.exempt_matches([MATCH]):
-            link = hosts["primary"], hosts["backup"]
-            cluster.cut_links([link, link[::-1]])
-            with harness.exempt_matches([MATCH], is_held=True):
-                if not wait_until(partial(holds_claims, hosts), 5, 0.01):
-                    raise RuntimeError(f"not both members named the spare within 5 s: {hosts}")
-                time.sleep(0.5)
-                members = harness.get_members(MATCH)
-                harness.expect_true("P4.claim", members.epoch == epoch, f"{members} has no claim")
-                cluster.stop_hosts(hosts[stopped])
-            relay.release_selected_requests(partial(is_claim, [hosts[winner]]))
-            time.sleep(0.1)
-            relay.release_requests()
-            cluster.heal_network()
-        fail_and_restart(harness, hosts[stopped])
-        history = cluster.query_json("match", "show", MATCH)["history"]
-        primaries = {entry["primary"] for entry in history if entry["epoch"] == epoch + 1}
-        detail = f"epoch {epoch + 1} has {primaries}, expected {hosts[winner]}"
-        harness.expect_true("P4.claim", primaries <= {hosts[winner]}, detail)
-
-
-@register_scenario
 def return_deposed_members(harness: Harness) -> None:
     """A former backup has a prefix of the log, and a former primary may have other records."""
-    harness.start_options += ["--spare", "replay"]
     cluster = harness.start_fleet(3, match_count=1)
     series = 'understudy_received_bytes_total{class="staging"}'
     for duration, role, is_paused in product((0.2, 2), ("primary", "backup"), (True, False)):
@@ -249,21 +218,3 @@ def return_deposed_members(harness: Harness) -> None:
         for host in cluster.hosts:  # After both, all state descends from the deposed member.
             if host != hosts[role]:
                 fail_and_restart(harness, host)
-
-
-def run_with_page_spares(scenario: Callable[[Harness], None], harness: Harness) -> None:
-    harness.start_options += ["--spare", "pages"]
-    scenario(harness)
-
-
-for base_scenario in (
-    scenarios.pause_hosts,
-    scenarios.fail_primary_then_spare,
-    scenarios.fail_racing_members,
-    scenarios.stage_returned_hosts,
-    scenarios.return_spares_during_failovers,
-    scenarios.mix_random_faults_with_deaths,
-):
-    SCENARIOS[f"{base_scenario.__name__}_with_page_spares"] = partial(
-        run_with_page_spares, base_scenario
-    )

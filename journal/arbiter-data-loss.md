@@ -90,3 +90,19 @@ at the median, since it read `content` for each claim. It now reads it once a ba
 A delete without its fence would pass under `NOSPACE`, but frees nothing before a compaction, and the fence is the proof of a removal. Compacting from the agents was rejected: it needs `root`, and affects other users of the cluster.
 
 No build of etcd 3.6 was available. The tests ran against 3.4.23, 3.5.16, 3.5.30, and 3.5.30 rebuilt with the `quota.go` of 3.5.33 and the learner's error code of 3.6.
+
+## With the quorum protocol
+
+The section on who writes the record describes the two-member protocol. Rules 32 to 35 of [the model](quorum-model.md) have replaced it. The driver needed five decisions of its own.
+
+| Problem | Options | Choice |
+|---|---|---|
+| The revision that names a lost record | The latest revision of the shard, as before, grows with every write, so each reply would start another generation | The first revision of the content |
+| A record that is missing or older while the content is unchanged, because its writer died before its next request | A made-up revision above the known one restores that match, but fences nobody | The replica replaces the content, like an agent whose witness is missing |
+| Members change within an epoch, so two offers of one epoch can differ, and the earlier one can have a seal quorum that lacks released output | A counter in every record would make records of two members unreadable for the previous release | Only an offer stores the revision that its replica knew. It replaces the backup's record of its epoch, which cannot be compared with it |
+| The epoch of `accept-records` | One generation on collides with a primary that closes its epoch at that moment | Two generations on |
+| A stored end against a new generation | The epoch decided, so that a live member refuted a loss that was recorded from a stale record | An end always wins, and no agent records a loss from an unverified record |
+
+**Do generations narrow AL1?** They do not shorten the window, which ends when the content is replaced. They change what a claim inside it costs. A deposed pair of followers now needs two claims there,
+one to take over and one to shrink, and without the second it can neither commit nor close its epoch. A deposed primary with one follower still needs only one. If a fork has happened, both sides start a generation, and the side with the lower epoch
+steps down, which may be the one with the later state. With equal epochs both play on, one of them without a record. This is reasoned, not tested. Background claims wait for the same 1 s after an absence as urgent ones.

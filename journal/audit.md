@@ -358,3 +358,34 @@ I expected the copy of a spare to start behind a gap, which would have made the 
 
 Its server has one thread, and its scenarios neither roll back the arbiter nor damage stored results. So this run says little about time slices, that recovery or the repair of results.
 Separate tests found regressions in the same build while the audit passed: a thread that fills large buffers stalled the tick, and all copies of an ended match could be in one rack.
+
+## The port to the quorum protocol
+
+The audit now has four copies by default, and runs the scenarios that need exactly two members as variants. Its first run, on a development build 20 minutes after the first real failover,
+passed 105 of 112 scenarios at load averages of 18 to 75, with 2.5 million inputs and no violation of P1 to P4.
+
+| Failure | Cause |
+|---|---|
+| `resume_removed_hosts` | The product. With one live member of four, `host remove` of the other three recorded no loss, and the match played on when they returned |
+| `return_spares_during_failovers_with_page_spares` | The product. A slow whole copy went on for 10 s after the host with the pages had returned |
+| `fail_racks_with_default_etcd_timeouts` | K31: an election of 3.9 s |
+| `hold_console_output_and_exit` | The audit. `match logs` now exits with 1 when it withholds output |
+| `outlast_delayed_claims`, `kill_claimants_among_three_members` | My port. One named the backup as the target of a migration; the other also delayed the claims of the survivors |
+| `fail_members_with_drifted_spares` | A change of the promise; see below |
+
+| Check | Change | Reason |
+|---|---|---|
+| `P1.commit` | Needs the primary and one follower of the announced route, where it needed the backup | Players learn three of four members, and those change within an epoch. `fail_followers_without_arbiter` fixes the members, and shows that three commit and two do not |
+| `P4.members` | An epoch has one primary, where it had one pair | The same |
+| Two failures 20 to 500 ms apart | No match of three or four members is exempt | Stricter: P6 |
+| `spare.digest` | Replaced by damage that the game reports to its players | It inferred the outcome from `drift_count`. The new rule sees the damaged tick itself |
+| A drifted spare of three members, and a dead primary | **Looser.** P5 counts from the restart of the dead host | One result against one must wait 15 s for the third, which may only be paused. The same schedule with four members has no exemption. The 15 s themselves are measured only in the simulator |
+| `name_spare_in_both_claims` | `race_delayed_claims` | Claims name no spare any more. Two followers race instead |
+
+A development build of `134e42de` then passed all 113 scenarios in 531 s with `--jobs 6`, beside the test suite, with 3,171 changes of epoch, 2,560,343 inputs and 2,209,497 updates.
+The only later change of the product prefers the second member as the successor in a migration. The audit also found the [owner in an archive](members-in-the-api.md#the-owner-in-an-archive).
+
+## With the early takeover
+
+A development build of `4419b353` passed 111 of 113 scenarios in 505 s with `--jobs 6`, beside the test suite, with 3,271 changes of epoch, 2,496,171 inputs and 2,166,649 updates.
+The other two failed `cli.logs`, which accepted only one of the two documented errors for output that too few disks have. It now accepts both, and they pass. The checks of the printed bytes are unchanged.

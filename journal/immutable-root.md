@@ -72,15 +72,4 @@ A later start is slower because the backup compares its files after the primary 
 
 ## Images
 
-An image is one more lazy tree, and needs no new message or record.
-
-| Need | Where it fits |
-|---|---|
-| 100,000 files | An index of about 7 MB, which `encode_index` builds from entries of any source. Whiteouts are applied before that |
-| Hard links | `HardLinks::id` is any 64-bit value. An importer derives it from the first path, so that all hosts build one index |
-| Owners, set-id and sticky bits | `permissions` has 16 bits. `EncodedKind` takes a further variant with the owner, as it did for the inode metadata, and old recordings still decode |
-| Lazy loading from peers | `Request::FindContents` asks for files by hash. A host that has pulled the layers answers from its cache |
-| A warm start within 0.5 s | An image cannot change, so it needs no comparison of statuses |
-| Three holders | `complete_tree` copies all that a member lacks, which for an image is everything. That is right for durability and slow for a first start: it should count the hosts that hold the image instead, and fetch packs, for which the index has room |
-
-Declared paths overlay a lazy tree already. `layout.rs` in the kernel still generates `/etc/passwd`, and nodes have no owner.
+An image is one more lazy tree; see [container images](images.md).

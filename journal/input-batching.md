@@ -35,3 +35,9 @@ try if replies matter more than density.
 
 "Default" in this entry is that of `2d7b706`. Later work on the sequencer changed the windows, and these runs
 were not repeated with it.
+
+## With four members
+
+`bench latency` at `786423c2` added 4.04, 4.06 and 4.19 ms to replies at p99 on an idle VM, and 1.38, 1.48 and 1.68 ms to ticks. The limits of T7 are 4 and 1 ms beyond a round trip.
+The window of 3.2 ms and a commit are the floor of a reply. A window of 2.9 ms would meet the limit with 10% more steps (computed), where the CPU of a waking game is 7% below its own limit, so I left it.
+A tick needs the wake-ups of two processes and of three shards in a row. I tried nothing for it.

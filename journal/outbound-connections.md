@@ -85,3 +85,9 @@ second apart. Ending that deferral for every match with destinations would cost 
 
 The test with three servers failed once in about ten runs: the Node server exited with 1 just as its gateway was lost. Its console output was not kept. Natively, the same code exits with 1 when a connection is reset
 between the headers and the body of a response, which the backend writes separately. The server now handles that error. No assertion changed.
+
+## A record before the capture
+
+A starting match was protected after 2 s if its process was idle. A process that waits for the capture of its files is idle too. After a failover no primary could answer that request,
+and each handed the match to the next: an independent test saw over 600 epochs, and `match stop` failed. Letting a later primary capture the files would mix those of two hosts,
+so early protection now waits until no file request is open. The tester's script had shown the error in 2 of 2 runs, and then showed none in 84 starts.

@@ -247,8 +247,8 @@ Later commits address three of these misses. They have not run on a fleet of thi
 | Miss | Evidence for the current code |
 |---|---|
 | The wait for etcd | In [the arbiter's benchmark](../docs/arbiter.md) of a rack loss, and on 900 hosts below |
-| Listing | 60,000 generated records on a real agent and etcd, also with a failed rack: 0.7 to 1.0 s on links of 100 MiB/s, 1.1 to 1.3 s on 45 MiB/s, and 1.2 to 1.9 s with all four cores busy ([the `listing` benchmark](../docs/benchmarks.md#balance-and-listing) at `c3151de`) |
-| Balance | 50 real agents in two cells with 150 idle matches each: all within 2.0% after the starts, 3.3% under churn and 4.4% after a rack failure, and within 10% 56 s after that rack returned ([the `balance` benchmark](../docs/benchmarks.md#balance-and-listing) at `09e6b6d`, once, with `--matches-per-host 150 --concurrency 96 --churn-duration 40s --continuous-churn`). With 40 or 12 matches a host, churn alone gives **12% and 17%**. Simulated: all 400 hosts within 4.7% (`cargo test -p understudy-core --test membership -- --nocapture balance::`) |
+| Listing | 60,000 generated records on a real agent and etcd, also with a failed rack: 0.7 to 1.0 s on links of 100 MiB/s, 1.1 to 1.3 s on 45 MiB/s, and 1.2 to 1.9 s with all four cores busy ([the `listing` benchmark](../docs/benchmarks.md#balance-listing-and-detection) at `c3151de`) |
+| Balance | 50 real agents in two cells with 150 idle matches each: all within 2.0% after the starts, 3.3% under churn and 4.4% after a rack failure, and within 10% 56 s after that rack returned ([the `balance` benchmark](../docs/benchmarks.md#balance-listing-and-detection) at `09e6b6d`, once, with `--matches-per-host 150 --concurrency 96 --churn-duration 40s --continuous-churn`). With 40 or 12 matches a host, churn alone gives **12% and 17%**. Simulated: all 400 hosts within 4.7% (`cargo test -p understudy-core --test membership -- --nocapture balance::`) |
 
 ### 1,000 machines
 

@@ -32,14 +32,16 @@ finished rules 8 and 9. A digest entry is **binding** until it is void. The last
 |---|---|---|
 | 17 | Output leaves once a digest entry has committed, and the verifier that it names has confirmed it | `ReleaseUnverified`, `ReleaseBeforeDigestCommit` |
 | 18 | An adopted digest entry binds the successor. It is void if its author never released it, or its verifier never confirmed it | `IgnoreAdoptedDigests`, `NeverVoid`, `VoidByMajority` |
-| 19 | A process that ran a dropped record is discarded | `KeepProcess` |
+| 19 | A process is discarded if the log has another record for a step that it ran | `KeepProcess` |
 | 20 | A process that has reproduced a binding entry of its own log loads only a snapshot with that result. So does one that has confirmed an entry of an earlier epoch, until the start entry and the voids of its primary are committed | `OverwriteReproduced`, `OverwriteBeforeVoidCommits` |
 | 21 | A snapshot is used once a second replica has matched it | `CopyUncertified` |
 | 22 | In a dispute the first two equal digests win, but never against an adopted binding entry | `OutvoteAdoptedDigest` |
 | 23 | Otherwise all members must have reported or timed out. Then one of two preempted members wins, or else the primary. It is copied, and the match is marked as undecided | `DecideOnTwoPreemptions`, `DecideOnTie` |
-| 37 | A change of members needs the primary and a follower of the new set to have reproduced the binding entries. Voids count like the start entry in rule 11. During the change, a verifier is in both sets | `ChangeByUnverifiedPrimary`, `ChangeWithoutVerifiedFollower`, `ChangeBeforeVoidIsHeld`, `VerifyOnLeavingMember`, `VerifyOnLearner` |
+| 37 | A change of members needs the primary and a follower of the new set to have reproduced the binding entries. Voids count like the start entry in rule 11. During the change, a verifier is in both sets. If the only follower is replaced, it verifies | `ChangeByUnverifiedPrimary`, `ChangeWithoutVerifiedFollower`, `ChangeBeforeVoidIsHeld`, `VerifyOnLeavingMember`, `VerifyOnLearner` |
 | 38 | A replica reports for rule 18 once it has left the epoch of the entry, and remembers for each epoch, across snapshots, what it confirmed or released. The reports of the sealed members take effect with the start entry | `VoidWithoutSeal`, `ForgetConfirmations`, `ReportLatestEpochOnly`, `VoidAfterStartEntry` |
 | 40 | The rank that rule 9 gives a log never decreases. A replica drops a suffix only together with entries that raise it | `LowerRank` |
+| 41 | A process that ran a dropped record stays until then, and its replica appends that record again as the primary. A primary without a process appends none. See [LR1](bugs/loss-during-a-repair.md) | `DiscardBeforeReplacement` |
+| 46 | A primary may retract the entries of its own epoch that it has not released. A replica then loads snapshots only from its primary, as it always does in production | `RetractReleasedEntry`, `LoadFromOtherSource` |
 
 | | Hand-overs, leases and ends | Variants |
 |---|---|---|
@@ -51,6 +53,10 @@ finished rules 8 and 9. A digest entry is **binding** until it is void. The last
 | 28 | Only the active primary of the record's epoch records a stop with a final step, which covers its committed and its adopted entries. It releases nothing after sending that claim. The files are those of a process that has reproduced that step | `StopWithoutTakeover`, `StopAtCommitIndex`, `RetryStopInLaterEpoch`, `ResumeAfterStopClaim` |
 | 29 | A stop that reaches neither that primary nor a seal quorum names no final step | `StopWithoutTakeover` |
 | 30 | A loss is recorded if neither the active primary nor a seal quorum survives. It names no final step | `RecordLossWithActivePrimary` |
+| 42 | A forced stop names a final replica, which runs its log and then exports: the active primary or a member that is a seal quorum by itself names itself, a claimant its predecessor, and any other member the primary of the record | `NameFollower`, `NameClaimant`, `ExportWithoutCatchUp` |
+| 43 | A follower of four members takes over for a stop only while another member answers it | `ClaimWithoutAnswer` |
+| 44 | The files of a running match are served once two certified members have exported equal ones of a released step. Only a difference at one step is damage | `ServeUnconfirmed`, `ConfirmByCopy`, `ServeUnreleased`, `CompareDifferentSteps` |
+| 45 | The final files are those that two members have exported. Otherwise they are marked as unverified | `PreferFinalReplica`, `OmitUnverifiedMark` |
 
 | | An arbiter that loses its data | Variants |
 |---|---|---|
@@ -139,7 +145,7 @@ Bounds are replicas / initial members / epochs / entries / changes of members.
 | Two drifts | 4/4/2/2/0: 7,600,307. 4/4/2/1/1: 7,507,623 |
 | Progress, one drift | 4/4/2/1/1: 2,977,003. 4/3/2/1/1: 4,707,161. 3/3/3/1/1: 3,587,519. 3/2/2/2/2: 783,918 |
 
-The other models run whole in CI: `clocks` has 156,094 states, `players` 41,593, `data_loss` 1,197,262 and `vote` 354.
+The other models run whole in CI: `clocks` has 156,094 states, `players` 41,593, `data_loss` 1,197,262, `vote` 354, `forced_stop` up to 237,628 and `files` up to 706,320.
 
 The execution model found a further defect at nearly each increase of its bounds. Four members and three epochs were not searched together with a change of members,
 or with both two digest entries and undecided votes. That is where I would look next.
@@ -151,4 +157,5 @@ or with both two digest entries and undecided votes. That is where I would look 
 - That a real scheduler takes the actions which the nested search finds, and how long they take.
 - A rollback after which no agent remembers a lost write, as when all of them restart.
 - The operator's recovery of a match with a stale record and no primary, and what becomes of pools, allocations and revoked tokens.
+- The exports of an exit. A copy counts as certified once its program has ended, so it can then confirm the files of its source.
 - Results on disks, and the transport of updates to players.

@@ -1,6 +1,6 @@
 # The quorum module
 
-[The model](quorum-model.md) has the rules, and `core/src/quorum/protocol.md` the protocol. This page has the choices that turned them into code, its costs, and what its tests found.
+[The model](quorum-model.md) has the rules, and [the architecture](../docs/architecture.md#replication) the protocol. This page has the choices that turned them into code, its costs, and what its tests found.
 All figures are from a shared VM of 32 cores with a load average of 40 to 110.
 
 ## Choices

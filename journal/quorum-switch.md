@@ -1,80 +1,62 @@
-# Plan: switch `Replica` to the quorum module
+# The switch to the quorum protocol
 
-`core::quorum::Node` has all control logic, the log and its transport. `Replica` becomes its driver, and keeps the sequencer, execution, sessions, clock, files, signals and artifacts.
-`core/tests/quorum/driver.rs` is the pattern, and `core/src/quorum/protocol.md` the description. Nothing below has been tried with a real process.
+**Problem.** `core::quorum::Node` was tested, but had never run with a process. `Replica` had its own protocol of two members and spares, in which
+timeouts decided some votes, so a damaged replica could win (NC1, WV4, YH4, QE3, QP1). The [architecture](../docs/architecture.md#replication) has the rules of the result.
 
-## First, one commit that fixes the interfaces (owner 1)
+## Decisions
 
-| Today | After |
-|---|---|
-| `PeerMessage`, `PeerBody` | `replication::Message`. Add one variant `Body::Notice` for `Report`, `SessionAnswered` and `PartialCopy`, which `Replica` handles itself. `HostTag` and the version stay in `peer.rs` |
-| `Role::{Primary, Backup, Spare}` | A view of `Node::get_activity`: primary (`Sealing` too), follower, learner. A slot holds only `Replica`; `into_spare` and `Completion::Retired` as a way to rejoin go |
-| `get_peer`, `get_spare`, `list_watched_hosts` | `Node::list_peers`, up to seven, and the target of the copy |
-| `is_protected`, `is_spare_settled` | `Activity::{Settled, Repairing, Following}`; `Settled`, or `Repairing` with no host available |
-| `Action::{ReadRecord, SwapRecord, ProbeWrite}` | `ArbiterRequest`. `Replica` converts with `Configuration::{from_record, create_record}`, and adds the `MatchEnd` |
-| `TransferKind` | `Foreground` if `CopyRequest::is_urgent`, otherwise `Background`; `SecondSpare` for the fourth member; `Start` and `Staging` stay |
-| `ReplicaEvent::{RequestMigration, CancelMigration}` | `Node::set_departure`: `Migration` for the command and the rebalancer, `Drain`, and `Eviction` for a full host |
+| Question | Decision | Rejected |
+|---|---|---|
+| How to switch | Fix the interface and delete the old protocol in one commit. `Replica` keeps sessions, clock, files, signals and artifacts, and drives the node. `core/src/replica/` went from 12,087 to about 6,000 lines | Both protocols behind a setting: every driver and checker would exist twice |
+| A successor outside the route | Released clients know three addresses. The route names the primary, the backup and one more live follower, and changes at most once a second. A follower also answers the packet of a player with a locate reply for the later epoch. In the simulator, the gap is under 400 ms with that and 1,654 ms without | A longer route, which released clients cannot read |
+| A vote without two equal results | Wait 15 s for a silent or computing replica. Time never shows which one is damaged | The old timeouts of 0.6 to 2 s. They were the cause of YH4 and WV4 |
+| Agents of `fea19856` | A match aims for two members while one is up; see [the record format](match-record-format.md) | |
+| The files of an aborted match (RS1) | The final replica finishes its running step before the export, and the output includes that step | Export from a member between steps: there may be none |
+| Takeovers that only players ask for | `Replica` keeps their backoff, and needs a report that is later than the delay | |
+| The end after an exit | Only a released exit is recorded | A follower's own exit, which may be damage |
 
-## Owners
+The 15 s are a cost. With two members, a primary that spins is replaced after 16 s, where it took 0.6 s. With four members, one such replica costs under 300 ms.
 
-**1. `core/src/replica/`, execution side.**
+## What failed with a process
 
-| File | Change |
-|---|---|
-| `mod.rs` | Holds a `Node`. `advance_with_process` follows the seven calls in `protocol.md`. `record_clock_pause` and `has_paused_since` call `Node::record_pause`. A failed process calls `discard_process`, and the replica stays |
-| `sequencer.rs` | Gate on `can_append_record`, and append with `is_urgent` where it flushes today. `needs_memory_scan` makes a digest step due. Delete the takeover step of a backup. **Delete the deferral of a tick's output:** the digest entry must leave as soon as the step ends. Keep the pause after 250 ms of held output |
-| `replay.rs` | Keep the content fetch, the permits and the clock, now from `get_primary_clock`. Records come from `peek_record`, also on the primary, which fetches content for adopted records from any member. Delete the acknowledgements |
-| `execution.rs` | Produces `StepResult`; `Crashed` is an exit by a fault signal or an abort. Delete `recent_checks`, `memory_digests`, and the history except for held bytes and times |
-| `commit.rs` | Only commits `get_released_step`, and transmits under `get_send_lease`. The route is the primary and the next two members |
-| `memory_comparison.rs` | Keep only `MemoryScan` |
-| `signals.rs`, `lifecycle.rs`, `ending.rs` | A deferred signal uses `request_answers` and `is_confirmed_since`. The start calls `request_first_follower`, and detects a taken name itself. The end calls `set_end_request`. `End::Stop` names this replica as final, and `ForcedStop` none |
-| `messages.rs` | Passes messages on, sends the answers, and answers `Gone` for a missing replica |
-| Delete | `candidacy`, `channel`, `drift_vote*`, `failure`, `follower`, `log_stream`, `migration`, `preview`, `provisioning*`, `rack_preference`, `reconfiguration`, `retained_log`, `role`, `spare`, `standby`, `write_probe`, most of `arbitration` and `timeouts`: over 6,500 lines |
+The node's own tests have no sessions, hosts or slow copies. The ported scenarios found these faults.
 
-**2. Copies:** `replica/transfer.rs`, `core/src/transfer/`, `agent/src/transfer/`, the spare pool.
+| Effect | Cause | Fix |
+|---|---|---|
+| A match that had exited was recorded as lost | The exit was forgotten with the process | The replica keeps a released exit |
+| A freeze of 700 ms after a hand-over, and a false undecided vote | The successor waited for removed members to offer themselves | The former primary names its learners. The successor waits until all members have answered twice |
+| A damaged primary won with its own copy | A copy whose certification was waived supported the memory of its source | It supports nothing until the comparison is made |
+| An intact voter was overwritten | It counted as stalled before its memory had been compared | It is overwritten only after a whole pass |
+| 22 takeovers in a row | A follower claimed against a primary that it heard, while its failure detector lagged | A verdict from before the epoch has no weight while the primary is heard |
+| A release stalled | A further digest entry for a released step kept its verifier from being named for the next step | That entry is not appended |
+| A hand-over after a queue of 15 to 30 ms on one path | Reordering and the verifier's computation counted as slowness of the primary | Neither counts |
+| A freeze of 363 ms before a repair | The backoff of the search for a further host also delayed repairs | It does not apply to them |
+| An idle program saw 0.5 s of a freeze (UH5) | An idle primary noticed late that it had no quorum | It asks a suspected follower for an answer, and stops the clocks after 50 ms without one |
+| A primary whose long datagrams were lost froze its match until the fault ended | It replaced its members with a copy that its log did not reach either | While several members answer and none gets the log, it waits 2 s for a hand-over |
+| A primary that received nothing took the match back | Its silence timeout expired before its successor had removed it | That timeout is doubled for it |
 
-- Start, upgrade and cancel the transfer to follow `get_copy_request`. Put `quorum::Snapshot` into `ReplicaSnapshot`. Report `finish_copy(true)` only after the target has loaded it.
-- For `is_in_place`, call `load_snapshot` on the existing replica and replace its execution and sessions. If the transfer overwrites the old process, check the sender's epoch first, and then call `discard_process`.
-- A host never creates a replica identifier twice. It may hold a stale learner of a match when a new one arrives; end the stale one.
-- Keep the pages of a discarded or retired process for an incremental copy. `--spare pages` is `member_count` 2 with staging outside the node, and `choose_learner` prefers that host.
+Three attempts failed:
 
-**3. The shard and the arbiter:** `agent/src/shard/`, `understudy-arbiter`.
+- An exchange of the primary with a member first prepared that member, and required it to be responsive. That starved the claim which stores the counts of votes, for a freeze of 15 s. The exchange is now claimed at once.
+- The successor first waited for one report of each member. A reordered offer then came too late.
+- A start waits 130 to 315 ms after its last copy (Redis, debug build, loaded machine), since a learner runs and reports its memory digests lazily, one keepalive at a time.
+  Making `get_demand` require the released step that ends the scan cut the simulated start from 320 to 189 ms. Three simulator tests then failed, one of them on P6, for causes that are not known yet:
+  `failover_on_a_slow_link_keeps_a_spare_that_can_catch_up_within_3_s` and two in `isolated_hosts.rs`.
 
-- `peer_outbox.rs` and `preview_socket.rs` use the new messages. Read the preview socket at a suspicion, and before a `Seal` or `Configuration` is handled.
-- `is_urgent` selects the queue, so that background claims never delay a takeover. Delete write probes.
-- Map an unverified or unproven record to `RecordLost`. `Restore` must not replace a stored end. `cluster accept-records` must raise the generation, or closed replicas stay closed.
-- Call `request_record` when the content of the arbiter changes, and when a route of a later epoch is given out. Call `record_agent_removal` as today.
-
-**4. Simulator and benchmarks.** Make the quorum promises the default, and read leases from the new messages. Port each scenario's outcome before its mechanism is deleted. Delete the model of the old protocol.
-
-**5. The rest of the agent, the command and the documents.**
-
-- `api/{summary, records, stop, host_table, state_changes, upgrade_gate, commands}.rs`, `retention.rs`, `node/`: use `list_members()`. An agent records a loss only if the primary is gone and fewer than a seal quorum remain.
-- `choose_learner` calls `placement::planner` for the host. A crowded member gets `Departure::Migration`. Delete the planner's own member changes and hand-overs, which `quorum/primary/membership.rs` decides.
-- `--copies` sets `Settings::member_count`. While an agent of `fea19856` is up, aim for two; see [the record format](match-record-format.md). That needs a setter on `Node`.
-- Build `ReconfigurationReport` from the changes of `Activity`. Move `protocol.md` into `docs/architecture.md`.
-
-## What the node does not do
+## Open
 
 | Missing | Consequence |
 |---|---|
-| The backoff of takeovers that only players ask for | Keep it in `Replica`, which calls `request_takeover`. It was carried in the old `Configuration` |
-| A preference for claimants in the announced route | The backup claims first even if it is the fourth member. Either put the backup into the route, or let a sealed member redirect players |
-| The overdue tick during the claim, and a fetch of entries at the suspicion | A takeover needs two round trips after the claim, and one more if the claimant lacks entries |
-| A longer lease after late answers | A lease is `lease_duration` or three round trips |
-| Learners in the record | A successor knows a removed member only once that offers itself. One that is still paused 0.7 s after a takeover cannot vote |
-| A background repair of the only verifier | A member of two whose memory differs is overwritten in place, so output waits for the last part of that snapshot |
-| Keepalives slower than 100 ms | An idle match sends 60 datagrams a second |
+| The overdue tick during the claim | A takeover needs two round trips after the claim, and one more if the claimant lacks entries |
+| Learners in the record | A removed member that is paused while the primary crashes cannot vote |
+| A digest from a lazy follower whose drift breaks its sessions | It is repaired, but not counted as a drift |
+| A test of redirects behind a NAT | A player may have no path to the fourth member until it sends there |
 
-## What the other new parts need from the switch
+## Open after the switch
 
-| Part | Need |
-|---|---|
-| Seeds | The last two fixes of the module have had only 1,000 seeds. Run several hundred thousand first, and the large model searches after any change of a rule |
-| Simulator | The branches of the checkers for three and four members have never seen such a record. The `detects_*` tests of `quorum_promises.rs` use real violations of the old protocol, so each needs a `Defect`. Delete `checker/{spares,racks}.rs`. Retest seeds 26157, 33202, 28472 and 34627 of `--profile quorum`, which the old protocol fails for unknown causes. The simulated program never has unfinished slices |
-| Benchmarks | `list_affected_matches` and `wait_for_copies` count two members and three copies. `bench quorum` does not measure T6 |
-| Detector | It waits 100 ms longer when several racks fail, which gives freezes of about 185 ms |
-| Data loss of the arbiter | Replace `replica/restoration.rs` by rules 32 to 35. Keep the guard and `RecordLost` of `shard/arbitration.rs`. `supersedes_record` ranks by epoch, so a new generation would replace a stored end. `accept_unverified_record` must advance the generation. Measure 6,000 claims with the guard and the larger record on a quiet machine |
-| Files | An offer that is not in the foreground must finish `complete_tree` before its member counts |
-| Results | The quorum of disks is `min(members, 3)` in `api/results/cluster.rs`; use the module's function. `choose_final_replica` must choose a member that has a process |
-| Time slices | Keep the trigger of `find_trigger` for unfinished slices, the flush of such records, and `take_events`. A lazy follower does not slow the slices yet |
+- **The freeze after the loss of a primary is worse than in `fea19856`**; [performance](past-benchmarks.md#against-release-020) has the figures. The reported detection has a median of 64 to 72 ms, against 44 to 49 ms,
+  and the longest freeze comes with the fifth failure. The two builds may not count the detection from the same moment, and the cause is not traced. On a loaded machine with etcd, one run of
+  `failover --concentrate --hosts 8 --matches 40 --players 8 --input-rate 250 --failures 3` gave p50 73 and p99 100 ms, against 77 and 99 ms; and 42 and 57 ms after the loss of a backup, against 78 and 96 ms.
+- **A start is about 300 ms slower**, since a lazy copy reports its memory digests late. Reporting them as soon as the scan ends cut a simulated start from 320 to 189 ms, but broke three tests, one of them of P6, so it was dropped.
+- An independent test ran 31 random campaigns with about 940 faults, 63 of them double deaths, on builds up to `5cf940d6`. It found no violation of P1 to P4. Two campaigns with unlimited crashes lost three matches,
+  and their logs were not kept, so it is not known whether P6 covered those.

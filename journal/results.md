@@ -15,7 +15,7 @@ Gaps, ended matches, aborts, refused exports, drains and exits each had their ow
 
 ## Design
 
-[The architecture](../docs/architecture.md#commands-and-results) describes it. The decisions:
+[The architecture](../docs/results.md#storage) describes it. The decisions:
 
 | Question | Options | Choice |
 |---|---|---|

@@ -99,7 +99,7 @@ At 32 branches for 4 KiB, the first slice faulted 32 MiB in and gave tick gaps o
 
 ## Left
 
-- A native thread is still preempted by the CPU timer after 1 s, and its recording may end there. That needs a thread which was short for 10 s, or a single thread with a timer. Logging a snapshot would close it.
-- For the same reason the first long job of a thread that has become native stalls the tick. In Go that can be any goroutine.
-- A slice is a count, not a time. A loop with a huge body prolongs it until the count is calibrated. Time in syscalls is not counted: a loop of reads of 1 MiB leaves 2 to 3 ticks a second, as before the slices.
-- A job that fills the core is reported as saturation, although the tick is on time.
+- A slice is a count, not a time. A loop with a huge body prolongs it until the count is calibrated.
+- [Native threads](native-threads.md) has the later rules for who gets slices, for syscalls and for recordings.
+- [Calls and returns](translated-calls.md) no longer use trampolines.
+- [Cheaper counts](translated-counts.md) and [the order of threads](tick-priority.md) came later.

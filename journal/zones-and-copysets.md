@@ -35,10 +35,26 @@ Admission still reserves room for a rack only. A reserve for one of three zones 
 ## The planner
 
 `placement/planner.rs` maps the copies of a match and the eligible hosts to one move. A set that is complete moves only if that
-reduces the first two costs, or the third for two members: 2 + 2 in two of three zones is as safe as 2 + 1 + 1, and not worth a copy.
+reduces the first two costs, or the third for fewer than four members: 2 + 2 in two of three zones is as safe as 2 + 1 + 1, and not worth a copy.
 
 The first version tried to replace only the most crowded follower. A test of 20,000 random starting states found a set that stayed with two shared racks
 where one was possible, since only the other follower had a better host. It now tries each follower.
+
+## Three members in three zones
+
+On [400 busy hosts](where-the-time-goes.md#the-promises), six matches did not resume after a zone. Such hosts refuse fourth members, so a match that loses one of 2 + 1 + 1 may keep 2 + 1, which the planner accepted.
+The pause of one of three members removes it at once, since a commit needs all three. That can leave two members in one zone.
+
+In the simulator, all of 12 hosts refuse fourth members, one member dies, 18 s later one pauses, and 400 ms later the zone of the primary dies. There are 120 runs, for each choice of the two members.
+
+| Option | Result |
+|---|---|
+| Accept 2 + 1 | 8 matches lost |
+| **Three members move to three zones** | None lost. The move is a third copy, which no limit on CPU refuses. The longest gap is 1.8 s |
+| Admit a fourth member above 60% of the CPU where it is the only one in its zone | It adds load to busy hosts for good, and the move adds none. Not built |
+| Keep the paused member if the other two share a zone | Each such pause would freeze the match for its whole length. Not built |
+
+A match is still exposed in the seconds before its move, and with two zones. Whether the six matches had 2 + 1 is not known.
 
 ## Copysets
 

@@ -21,10 +21,9 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCES = REPOSITORY / "crates/understudy-guests/servers"
-SERVER_NAMES = ["openarena", "redis", "go", "python", "node"]
+SERVER_NAMES = ["openarena", "redis", "go", "python", "node", "java"]
 FIRST_PORT = 4000
 TIMEOUT_SECONDS = 30
-WARM_UP_SECONDS = 3
 MODULUS = 1_000_000_007
 OPENARENA_ARGUMENTS = (
     "+set dedicated 1 +set net_enabled 1 +set net_ip 127.0.0.1 +set net_port {port} "
@@ -114,6 +113,11 @@ def build_server(name: str, directory: Path) -> Server:
     if name == "go":
         run_command("env", "CGO_ENABLED=0", "go", "build", "-o", directory, SOURCES / "server.go")
         command = [str(directory / "server")]
+    elif name == "java":
+        classes = str(directory / "classes")
+        run_command("javac", "-d", classes, SOURCES / "Server.java")
+        command = ["/usr/bin/java", "-Xmx512m", "--class-path", classes, "Server", "{port}"]
+        return Server(command, [classes], "udp", Client.apply_input, 8, (0, 1 / 30))
     elif name == "python":
         command = ["/usr/bin/python3", str(SOURCES / "server.py")]
     else:
@@ -128,10 +132,10 @@ def read_cpu_seconds(process_ids: list[int]) -> float:
 
 
 def measure_load(
-    server: Server, ports: list[int], process_groups: list[list[int]], seconds: float
+    server: Server, ports: list[int], process_groups: list[list[int]], options: argparse.Namespace
 ) -> tuple[list[float], list[float]]:
     """Returns the sorted latencies in milliseconds, and the busy cores of each process group."""
-    started_at = time.monotonic() + WARM_UP_SECONDS
+    started_at, seconds = time.monotonic() + options.warm_up, options.duration
 
     def run_client(port: int) -> list[float]:
         client, latencies = Client(server.transport, port), []
@@ -182,7 +186,7 @@ def measure_pair(server: Server, options: argparse.Namespace, directory: str) ->
     for port in ports:
         wait_until_listening(server.transport, port)
     process_ids = [process.pid for process in processes]
-    baseline, [baseline_cores] = measure_load(server, ports, [process_ids], options.duration)
+    baseline, [baseline_cores] = measure_load(server, ports, [process_ids], options)
     stop_processes(processes)
 
     state = Path(directory, "cluster")
@@ -200,7 +204,7 @@ def measure_pair(server: Server, options: argparse.Namespace, directory: str) ->
     members = run_command("pgrep", "--pgroup", ",".join(map(str, agent_ids))).split()
     replica_ids = [int(member) for member in members if int(member) not in agent_ids]
     groups = [replica_ids, agent_ids, [proxy.pid]]
-    latencies, cores = measure_load(server, ports, groups, options.duration)
+    latencies, cores = measure_load(server, ports, groups, options)
     matches = json.loads(run_command(understudy, "match", "list", "--json"))
     require_equal([match["epoch"] for match in matches], [1] * len(ports))
     stop_processes([proxy])
@@ -227,11 +231,13 @@ def run_benchmark() -> None:
     parser.add_argument("--servers", nargs="+", choices=SERVER_NAMES, default=SERVER_NAMES)
     parser.add_argument("--matches", type=int, default=4, help="copies of each server")
     parser.add_argument("--runs", type=int, default=3, help="pairs of measurements")
+    # The tick of a server with threads is translated for its first 10 s.
+    parser.add_argument("--warm-up", type=float, default=15, help="seconds before each measurement")
     parser.add_argument("--duration", type=float, default=10, help="seconds of each measurement")
     parser.add_argument("--understudy", type=Path, default=REPOSITORY / "target/release/understudy")
     options = parser.parse_args()
-    if options.matches < 1 or options.runs < 1 or options.duration < 2:
-        parser.error("--matches and --runs must be at least 1, and --duration at least 2")
+    if options.matches < 1 or options.runs < 1 or options.duration < 2 or options.warm_up < 0:
+        parser.error("--matches and --runs must be at least 1, --duration 2, and --warm-up 0")
     enter_namespaces()
 
     print("CPU in cores; latency in ms, unprotected and added")

@@ -24,7 +24,6 @@ from typing import Any, Self
 from measure_server_overhead import (
     FIRST_PORT,
     REPOSITORY,
-    SOURCES,
     TIMEOUT_SECONDS,
     Client,
     Server,
@@ -148,7 +147,7 @@ def measure_failure(cluster: Cluster, players: Players) -> str:
     time.sleep(1)
     cluster.start_hosts()
     require_equal(repaired["drift_count"], 0)
-    [report] = [it for it in repaired["history"] if it["epoch"] == match["epoch"] + 1]
+    report = next(it for it in repaired["history"] if it["epoch"] == match["epoch"] + 1)
     freeze = players.find_longest_gap(failed_at - 0.1, failed_at + 0.1)
     later_gap = players.find_longest_gap(failed_at + FAILOVER_SECONDS, staged_at)
     sent = report["seeded_bytes"] / MEBIBYTE
@@ -176,13 +175,6 @@ def measure_mode(server: Server, mode: str, options: argparse.Namespace, directo
     return row
 
 
-def build_java_server(directory: Path) -> Server:
-    run_command("javac", "-d", directory / "classes", SOURCES / "Server.java")
-    classes = str(directory / "classes")
-    command = ["/usr/bin/java", "-Xmx512m", "--class-path", classes, "Server", "{port}"]
-    return Server(command, [classes], "udp", Client.apply_input, 8, (0, 0))
-
-
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", nargs="+", choices=SERVER_NAMES, default=SERVER_NAMES)
@@ -203,8 +195,7 @@ def run_benchmark() -> None:
     for name in options.servers:
         for mode in options.modes:
             with tempfile.TemporaryDirectory(prefix="understudy-spares-") as directory:
-                path = Path(directory)
-                server = build_java_server(path) if name == "java" else build_server(name, path)
+                server = build_server(name, Path(directory))
                 row = measure_mode(server, mode, options, directory)
             print(f"{name:7}{mode:7}{row}", flush=True)
 

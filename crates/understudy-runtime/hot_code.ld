@@ -1,4 +1,4 @@
-/* Places the code that an ordinary step runs in one range, which `src/working_set.rs` prefetches.
+/* Places the code that an ordinary step runs in one range, within the first huge page of the executable.
  *
  * A host has more match processes than its CPUs have address space identifiers, so a step starts
  * with an empty TLB and pays a page walk for each page of code (journal/step-cost.md). A pattern
@@ -6,7 +6,6 @@
  * One that matches nothing costs only speed. */
 SECTIONS {
   .text.hot : {
-    HIDDEN(understudy_hot_code_start = .);
     /* The step loop and the channel. */
     *(.[rt]*understudy_runtime4main*) *(.[rt]*ProcessChannel*) *(.[rt]*FrameWriter*)
     *(.[rt]*FrameReader*) *(.[rt]*decode_bytes*) *(.[rt]*SequenceDecoder*)
@@ -16,8 +15,9 @@ SECTIONS {
     /* Threads, timers and the switch to the guest. */
     *(.[rt]*understudy_switch*) *(.[rt]*run_current_thread*) *(.[rt]*handle_syscall*) *(.[rt]*attempt_syscall*)
     *(.[rt]*run_until_stop*) *(.[rt]*begin_run*) *(.[rt]*finish_slices*) *(.[rt]*record_block*)
-    *(.[rt]*should_end_between_slices*) *(.[rt]*11enter_guest*)
-    *(.[rt]*11computation*) *(.[rt]*get_cpu_nanoseconds*) *libc.a:syscall.o(.text*)
+    *(.[rt]*should_end_between_slices*) *(.[rt]*record_update*) *(.[rt]*charge_syscall*)
+    *(.[rt]*update_wake_origin*) *(.[rt]*11enter_guest*)
+    *(.[rt]*11computation*) *(.[rt]*work_clock*) *libc.a:syscall.o(.text*)
     *(.[rt]*finish_syscall*) *(.[rt]*begin_wait*) *(.[rt]*forward_to_kernel*)
     *(.[rt]*apply_temporary_mask*) *(.[rt]*get_deliverable_mask*) *(.[rt]*find_moved_instruction*)
     *(.[rt]*get_next_timer*) *(.[rt]*get_current*) *(.[rt]*11wake_thread*) *(.[rt]*consume_slice*)
@@ -39,10 +39,15 @@ SECTIONS {
     *(.[rt]*send_whole_source*) *(.[rt]*handle_recvm*) *(.[rt]*handle_sendm*)
     *(.[rt]*11handle_read*) *(.[rt]*12handle_write*) *(.[rt]*consume_stream*)
     *(.[rt]*remove_message*) *(.[rt]*ByteQueue1*) *(.[rt]*Buffers11write_bytes*)
-    *(.[rt]*Source10read_bytes*)
+    *(.[rt]*Source10read_bytes*) *(.[rt]*described_message*) *(.[rt]*remove_datagram*)
+    *(.[rt]*emit_update*) *(.[rt]*apply_input*) *(.[rt]*get_memory*) *(.[rt]*get_socket_file*)
     /* The variants of `memmove` that CPUs with AVX select. */
     *libc.a:memmove-avx-unaligned-erms.o(.text*) *libc.a:memmove-evex-unaligned-erms.o(.text*)
     *libc.a:memmove-avx512-unaligned-erms.o(.text*)
-    HIDDEN(understudy_hot_code_end = .);
   }
 } INSERT BEFORE .text;
+
+/* Linux maps only a whole huge page as one. */
+SECTIONS {
+  .text.padding : { BYTE(0xcc); . = ALIGN(0x200000); }
+} INSERT AFTER .iplt;

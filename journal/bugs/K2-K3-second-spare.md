@@ -4,7 +4,7 @@
 
 **Cause.** With one spare, a pause and a death together always need a copy while players wait. [Ordering those copies](F6-K2-order-of-copies.md) shortens most freezes, but bounds none.
 
-**Fix.** A match that replays keeps [a second spare](../../docs/architecture.md#the-second-spare) on a fourth host that has room. No commit rule changes. It is in no published load, so it
+**Fix.** A match that replays keeps [a second spare](../../docs/architecture.md#the-fourth-member) on a fourth host that has room. No commit rule changes. It is in no published load, so it
 causes no refused start, and its host ends it before memory or CPU run short. A primary searches its cell for such a host four times a second; at one search in 5 s, the second case below still failed.
 
 | Case, with a debug build on a busy machine | Before | After |

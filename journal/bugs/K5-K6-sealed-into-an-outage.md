@@ -4,7 +4,7 @@
 
 **Cause.** Any answer of the last 500 ms permitted a seal, and a seal is never withdrawn.
 
-**Fix.** A seal needs a stored write that was sent after the last message of the other member. [The manual](../../docs/arbiter.md#write-probes) states the window that remains. A probe can also take the last room of a full disk.
+**Fix.** A seal needs a stored write that was sent after the last message of the other member. A window of about 50 ms remained, until the quorum protocol put the claim before the seal. A probe can also take the last room of a full disk.
 `/readyz` and `arbiter_reachable` read only shard 0, and now read every shard.
 
 **Rejected.** A probe after the decision adds a whole round trip to each takeover. A key for each host would outlive its host, and an unconditional put needs none.

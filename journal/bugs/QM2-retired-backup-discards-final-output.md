@@ -6,6 +6,6 @@
 
 **Fix.** The dismissal after an end has the epoch of the members, so the member waits for the arbiter.
 
-**Test.** `a_stopping_agent_without_the_arbiter_keeps_the_final_output_of_its_backup`.
+**Test.** `a_stopping_agent_without_the_arbiter_keeps_the_final_results_of_its_backup`.
 
-**Cost.** That part of [ZO7](ZO7-exit-without-etcd.md) is open.
+**Cost.** That part of [ZO7](ZO7-exit-without-etcd.md) stayed open until quorum replication, under which a member completes without the arbiter only after it has written the output of the exit.

@@ -8,3 +8,5 @@
 
 **QM4 is open.** Asking other racks first was tried and undone: if their members could not move, the match was still frozen after 20 s, against 1 s (QZ1).
 The fix to try is a later request for the separation of the members. `a_repair_requests_memory_in_another_rack_first` is marked `should_panic`.
+
+**Fix of QM4.** The request now goes to a host in another rack first (`a_repair_requests_memory_in_another_rack_first`). With three or four members it is seldom needed, since a repair evicts them itself.

@@ -11,9 +11,9 @@
 
 Making the check deterministic was rejected, since residency differs between replicas.
 
-**What remains.** A preemption has no position in the log, and the hosts have no instruction counter, so a replay may diverge after one. It then fails with that cause.
-Older recordings have no marker.
+A preemption by the CPU timer has no position in the log. From machine version 4, a recorded match has none; [native threads](../native-threads.md) gives the options.
+A replay of an earlier recording may still diverge after one, and then fails with that cause. The oldest have no marker.
 
-**Tests.** `a_recording_that_ends_at_the_memory_limit_replays_to_its_last_step`, `a_replay_finds_a_changed_file_in_a_pack_of_a_content_directory`,
+**Tests.** `a_recording_replays_beyond_a_preemption`, `a_recorded_match_replays_beyond_a_counting_spin_of_its_tick_thread`, `a_recording_that_ends_at_the_memory_limit_replays_to_its_last_step`, `a_replay_finds_a_changed_file_in_a_pack_of_a_content_directory`,
 `a_replay_knows_of_a_preemption_that_only_the_recorded_run_had`, `replay_does_not_pass_off_the_files_after_a_preemption_as_those_of_the_match`.
 **Cost.** A difference in an aborted step does not fail a replay.

@@ -11,5 +11,7 @@ by the other member with a later epoch, or any later epoch while the member has 
 
 **Cost.** Such a member does not return as a voter.
 
-**Open.** A member of a match that has ended waits for the arbiter or a second signal. The expected failure `an_agent_without_the_arbiter_exits_once_its_matches_have_ended` shows that.
-A dismissal with the epoch of the end was tried, and [lost the final output](QM2-retired-backup-discards-final-output.md). The dismissal would have to carry the end and its last step.
+**Ended matches.** A member of a match that had ended waited for the arbiter or a second signal. A dismissal with the epoch of the end was tried, and
+[lost the final output](QM2-retired-backup-discards-final-output.md). Under quorum replication a member that has reproduced the released exit has the final results whatever the
+record says, so it completes as soon as a peer reports an end. The primary announces the release before it records the end. The test is
+`an_agent_without_the_arbiter_exits_once_its_matches_have_ended`. After an abort, a member still needs the record, which names the final replica.

@@ -19,7 +19,7 @@ hand-over (`MoveReason::IsolatedPrimary`) after a random delay of up to 5 s. Tha
 `isolated_primary_is_replaced_before_its_backup_fails` and three more tests in `isolated_hosts.rs` fail without it.
 
 **Limit.** Detection takes 10 s. A failure of the other member before the move freezes the match, and a takeover in that time can name a spare on the isolated host.
-`match_survives_two_crashes_before_the_isolation_of_its_spare_is_detected` is expected to fail. The heartbeats have cut that time from 22 s. Much less would move matches after
+That concerns only two members: with three or four, `match_survives_two_crashes_before_the_isolation_of_its_spare_is_detected` passes. The heartbeats have cut that time from 22 s. Much less would move matches after
 ordinary events: an agent pauses its probes for 2 s after an error, and learns of a new shard within 6 s.
 
 If the only other rack is isolated, its member stays, and a drain of the other member's host waits. Letting the backup move to the rack of a primary that asks to leave completes that move in the simulator.

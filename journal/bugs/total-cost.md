@@ -34,4 +34,4 @@ The median of the cores rose by 16%. The further memory now misses its target of
 
 The method is the same, and all ranges overlap.
 
-[The manual](../../docs/performance.md#against-release-020) compares `9338ea7` with `f525bdb`: the median freeze is 5 ms longer, and the median of the cores 26% higher.
+Three alternating runs compared `9338ea7` with `f525bdb`: the median freeze is 5 ms longer, and the median of the cores 26% higher.

@@ -47,7 +47,22 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "{{ $value }} matches on {{ $labels.instance }} are waiting for a new backup."
+          summary: "{{ $value }} matches on {{ $labels.instance }} are waiting for a takeover or a new member."
+
+      - alert: UnderstudyMatchesUnderreplicated
+        expr: sum by (cause) (understudy_underreplicated_primaries) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} matches have fewer copies than they aim for, with the cause {{ $labels.cause }}."
+
+      - alert: UnderstudyVoteUndecided
+        expr: sum(increase(understudy_undecided_votes_total[1h])) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: No two members of a match agreed after a drift, so its state may be damaged.
 
       - alert: UnderstudyMatchLost
         # A restarted agent can record a loss before its first scrape, which `increase` misses.
@@ -59,7 +74,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: A match has lost both of its members.
+          summary: A match has lost too many members to continue.
 
       - alert: UnderstudyDrift
         expr: sum by (kind) (increase(understudy_drifts_total[10m])) > 0
@@ -129,3 +144,11 @@ groups:
           severity: warning
         annotations:
           summary: Matches use more than 85% of the capacity that admission allows.
+
+      - alert: UnderstudyPoolEmpty
+        expr: sum(increase(understudy_allocations_total{outcome="pool_empty"}[5m])) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Allocations are refused because a pool has no ready match.

@@ -8,6 +8,8 @@ tests:
       - { series: 'up{job="understudy",instance="a"}', values: 1x60 }
       - { series: 'understudy_arbiter_reachable{instance="a"}', values: 1x60 }
       - { series: 'understudy_unprotected_replicas{instance="a"}', values: 0x60 }
+      - { series: 'understudy_underreplicated_primaries{instance="a",cause="pending"}', values: 0x58 150x1 }
+      - { series: 'understudy_undecided_votes_total{instance="a"}', values: 0x60 }
       - { series: 'understudy_arbiter_data_loss_timestamp_seconds{instance="a"}', values: 0x60 }
       - { series: 'understudy_unrecorded_members{instance="a"}', values: 0x60 }
       - { series: 'understudy_match_ends_total{outcome="ended"}', values: 0+30x60 }
@@ -52,6 +54,8 @@ tests:
       - { series: 'up{job="understudy",instance="a"}', values: 0x60 }
       - { series: 'understudy_arbiter_reachable{instance="b"}', values: 0x60 }
       - { series: 'understudy_unprotected_replicas{instance="b"}', values: 3x60 }
+      - { series: 'understudy_underreplicated_primaries{instance="b",cause="no_host"}', values: 3x60 }
+      - { series: 'understudy_undecided_votes_total{instance="b"}', values: 0x55 1x4 }
       - { series: 'understudy_arbiter_data_loss_timestamp_seconds{instance="b"}', values: 0x55 3300x4 }
       - { series: 'understudy_unrecorded_members{instance="b"}', values: 0x55 1x4 }
       - { series: 'understudy_match_ends_total{outcome="lost"}', values: 0x55 1x4 }
@@ -71,7 +75,8 @@ tests:
       - { series: 'understudy_shard_saturation_ratio{instance="b",shard="1"}', values: 1x60 }
       - { series: 'understudy_received_packets_total{instance="b",class="player"}', values: 0+1000x60 }
       - { series: 'understudy_dropped_packets_total{instance="b",class="player",shard="1"}', values: 0+20x60 }
+      - { series: 'understudy_allocations_total{instance="b",outcome="pool_empty"}', values: 0+1x60 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 18 }]

@@ -6,41 +6,49 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
 use tokio::sync::{mpsc, watch};
+use understudy_protocol::time::HostTime;
 
-/// The longest wait of a claim for those that are expected.
-const MAX_COLLECTION_TIME: Duration = Duration::from_millis(4);
+use crate::clock::read_host_time;
+
+/// The longest wait of a claim for others. It waits only for those that are due within this time.
+const MAX_COLLECTION_TIME: Duration = Duration::from_millis(2);
 
 pub(crate) struct ClaimCollector {
-    expected_count: watch::Sender<usize>,
+    /// One for each [`ExpectedClaim`].
+    due_times: watch::Sender<Vec<HostTime>>,
     /// A replica has one claim at most, which bounds the queue.
     claims: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
 }
 
 /// Announces a claim for as long as it exists.
-pub(crate) struct ExpectedClaim(watch::Sender<usize>);
+pub(crate) struct ExpectedClaim {
+    pub due_at: HostTime,
+    due_times: watch::Sender<Vec<HostTime>>,
+}
 
 impl ClaimCollector {
     pub fn start_collector() -> Self {
-        let (expected_count, mut expected) = watch::channel(0);
+        let (due_times, mut expected) = watch::channel(Vec::new());
         let (claims, mut queue) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             while let Some(first) = queue.recv().await {
-                let _ = tokio::time::timeout(MAX_COLLECTION_TIME, expected.wait_for(|it| *it == 0))
-                    .await;
+                let deadline = read_host_time() + MAX_COLLECTION_TIME;
+                let collection = expected.wait_for(|times| times.iter().all(|it| *it > deadline));
+                let _ = tokio::time::timeout(MAX_COLLECTION_TIME, collection).await;
                 let further = std::iter::from_fn(|| queue.try_recv().ok());
                 // One task queues them all before the client can send any.
                 tokio::spawn(join_all(std::iter::once(first).chain(further)));
             }
         });
-        Self { expected_count, claims }
+        Self { due_times, claims }
     }
 
-    pub fn expect_claim(&self) -> ExpectedClaim {
-        self.expected_count.send_modify(|count| *count += 1);
-        ExpectedClaim(self.expected_count.clone())
+    pub fn expect_claim(&self, due_at: HostTime) -> ExpectedClaim {
+        self.due_times.send_modify(|times| times.push(due_at));
+        ExpectedClaim { due_at, due_times: self.due_times.clone() }
     }
 
-    /// Runs `claim` once no other is expected, or after [`MAX_COLLECTION_TIME`].
+    /// Runs `claim` once no other is due, or after [`MAX_COLLECTION_TIME`].
     pub fn send_claim(&self, claim: impl Future<Output = ()> + Send + 'static) {
         // This fails only while the runtime shuts down.
         let _ = self.claims.send(claim.boxed());
@@ -49,7 +57,10 @@ impl ClaimCollector {
 
 impl Drop for ExpectedClaim {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
+        self.due_times.send_modify(|times| {
+            let index = times.iter().position(|time| *time == self.due_at);
+            times.swap_remove(index.expect("due_times has the time of each expected claim"));
+        });
     }
 }
 
@@ -67,11 +78,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_claim_waits_only_for_expected_ones_and_only_for_a_bounded_time() {
+    async fn a_claim_waits_only_for_those_that_are_due_and_only_for_a_bounded_time() {
         let collector = ClaimCollector::start_collector();
+        let _later_claim = collector.expect_claim(HostTime(u64::MAX));
         assert_eq!(measure_delay(&collector).await, Ok(Duration::ZERO));
 
-        let expected = collector.expect_claim();
+        let expected = collector.expect_claim(read_host_time() + MAX_COLLECTION_TIME);
         assert_eq!(measure_delay(&collector).await, Ok(MAX_COLLECTION_TIME));
         let first = measure_delay(&collector);
         sleep(MAX_COLLECTION_TIME / 2).await;

@@ -8,16 +8,17 @@ use std::time::Duration;
 use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use understudy_core::placement::{
-    CPU_SAMPLE_INTERVAL, CpuSample, ProcessSample, ShardSample, is_saturated,
+    CPU_SAMPLE_INTERVAL, CpuSample, ProcessSample, Rank, ShardSample, is_saturated,
 };
 use understudy_core::replica::Role;
 use understudy_network::socket_drops::DropCounter;
 use understudy_supervisor::read_cpu_time;
 
 use crate::clock::read_host_time;
-use crate::host::{Host, run_blocking};
+use crate::disk::run_blocking;
+use crate::host::Host;
+use crate::mailbox::SlotView;
 use crate::metrics::TrafficClass;
-use crate::shard::SlotView;
 
 /// The drop counters of the sockets of one shard.
 pub(crate) struct ShardDropCounters([(TrafficClass, DropCounter); 2]);
@@ -59,7 +60,7 @@ fn sample_shard(slots: &mut dyn Iterator<Item = SlotView<'_>>) -> ShardSample {
             process_id: slot.get_process_id()?,
             cpu_time: Duration::ZERO,
             player_count: if is_primary { slot.replica.get_player_count() } else { 0 },
-            is_second_spare: slot.replica.is_second_spare(),
+            is_second_spare: slot.replica.get_rank() == Rank::SecondSpare,
         })
     };
     ShardSample {

@@ -137,6 +137,13 @@ fn write_probe(path: &Path) -> io::Result<()> {
     std::fs::remove_file(path)
 }
 
+/// Runs `operation` on a thread that may block.
+pub(crate) async fn run_blocking<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
+    operation: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(operation).await?.map_err(Into::into)
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;

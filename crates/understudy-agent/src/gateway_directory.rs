@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
 use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
-
-use crate::host::Host;
 
 /// The age up to which the list of gateways is used.
 const MAX_LIST_AGE: Duration = Duration::from_secs(1);
@@ -58,25 +57,30 @@ fn create_identity(name: String, record: &GatewayRecord) -> HostIdentity {
     }
 }
 
-/// Returns the task of `host` that reads the gateways, and starts it if none runs.
-pub(crate) fn share_refresh_task(host: &Arc<Host>) -> RefreshTask {
-    let mut shared_task = host.gateways.refresh_task.lock();
-    shared_task.upgrade().unwrap_or_else(|| {
-        let task = Arc::new(AbortOnDropHandle::new(host.runtime.spawn(refresh_list(host.clone()))));
-        *shared_task = Arc::downgrade(&task);
-        task
-    })
-}
-
-async fn refresh_list(host: Arc<Host>) {
-    loop {
-        let result = host.gateways.list_gateways(&host.arbiter).await;
-        let has_gateway = result.is_ok_and(|gateways| !gateways.is_empty());
-        tokio::time::sleep(if has_gateway { REFRESH_INTERVAL } else { MAX_LIST_AGE }).await;
-    }
-}
-
 impl GatewayDirectory {
+    /// Returns the task that reads the gateways from `arbiter`, and starts it on `runtime` if none runs.
+    pub fn share_refresh_task(
+        self: &Arc<Self>,
+        arbiter: &Arbiter,
+        runtime: &Handle,
+    ) -> RefreshTask {
+        let mut shared_task = self.refresh_task.lock();
+        shared_task.upgrade().unwrap_or_else(|| {
+            let task = runtime.spawn(self.clone().refresh_list(arbiter.clone()));
+            let task = Arc::new(AbortOnDropHandle::new(task));
+            *shared_task = Arc::downgrade(&task);
+            task
+        })
+    }
+
+    async fn refresh_list(self: Arc<Self>, arbiter: Arbiter) {
+        loop {
+            let result = self.list_gateways(&arbiter).await;
+            let has_gateway = result.is_ok_and(|gateways| !gateways.is_empty());
+            tokio::time::sleep(if has_gateway { REFRESH_INTERVAL } else { MAX_LIST_AGE }).await;
+        }
+    }
+
     pub fn record_failure(&self, gateway: AgentId) {
         self.failure_times.lock().insert(gateway, Instant::now());
     }

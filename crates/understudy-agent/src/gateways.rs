@@ -16,7 +16,7 @@ use understudy_protocol::player::Route;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::{ConnectToken, issue_token};
 
-use crate::gateway_directory::{RefreshTask, share_refresh_task};
+use crate::gateway_directory::RefreshTask;
 use crate::host::Host;
 use crate::token_agents::choose_token_agents;
 
@@ -69,7 +69,9 @@ impl GatewaySearch {
     /// Starts or stops the search, as the new state of `replica` requires.
     pub fn follow_replica(&mut self, host: &Arc<Host>, replica: &Replica) {
         if !replica.get_descriptor().destinations.is_empty() {
-            self.refresh_task.get_or_insert_with(|| share_refresh_task(host));
+            self.refresh_task.get_or_insert_with(|| {
+                host.gateways.share_refresh_task(&host.arbiter, &host.runtime)
+            });
         }
         let Some(route) = replica.find_gateway_route() else { return self.invitation_task = None };
         self.invitation_task.take_if(|(epoch, _)| *epoch != route.epoch);

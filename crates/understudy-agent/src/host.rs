@@ -8,24 +8,30 @@ use parking_lot::Mutex;
 use understudy_arbiter::Arbiter;
 use understudy_core::placement::SecondSpareLimit;
 use understudy_core::replica::{ReplayPermits, ReplicaContext};
+use understudy_matchmaking::MatchStore;
 use understudy_network::link::LinkPool;
 use understudy_network::udp::get_shard_index;
+use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, Launcher, MatchProcess, SystemFiles};
 
 use crate::claim_collector::ClaimCollector;
-use crate::disk::start_file_operation;
+use crate::disk::{run_blocking, start_file_operation};
 use crate::gateway_directory::GatewayDirectory;
 use crate::load::LoadTracker;
+use crate::mailbox::{Mailbox, SlotView, collect_from_replicas};
+use crate::member_limit::MemberLimit;
 use crate::membership::host_check::HostChecker;
 use crate::membership::{FaultSource, Membership};
 use crate::metrics::Metrics;
 use crate::results::LocalResults;
-use crate::shard::Mailbox;
 use crate::spare_pool::SparePool;
-use crate::transfer::{ContentAcquisitions, TransferScheduler, TreeCopies};
+use crate::transfer_state::acquisitions::ContentAcquisitions;
+use crate::transfer_state::images::Images;
+use crate::transfer_state::scheduler::TransferScheduler;
+use crate::transfer_state::tree_copies::TreeCopies;
 
 pub(crate) struct Host {
     pub identity: HostIdentity,
@@ -34,15 +40,18 @@ pub(crate) struct Host {
     pub failure_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
     pub arbiter: Arbiter,
+    pub store: MatchStore,
     pub claims: ClaimCollector,
     pub membership: Membership,
+    pub member_limit: MemberLimit,
     pub metrics: Arc<Metrics>,
     pub links: LinkPool,
-    pub gateways: GatewayDirectory,
+    pub gateways: Arc<GatewayDirectory>,
     pub launcher: Launcher,
     pub checker: HostChecker,
     pub content_cache: Arc<ContentCache>,
     pub system_files: Arc<SystemFiles>,
+    pub images: Images,
     pub tree_copies: TreeCopies,
     pub content_acquisitions: ContentAcquisitions,
     pub results: Arc<LocalResults>,
@@ -59,8 +68,21 @@ impl Host {
         &self.mailboxes[get_shard_index(match_id, self.mailboxes.len())]
     }
 
+    /// Returns the number of members up to which a primary on this host adds copies.
+    pub fn get_member_limit(&self) -> usize {
+        self.member_limit.get_count()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.membership.is_draining(self.identity.agent)
+    }
+
+    /// Returns the content lists of all replicas and pooled processes.
+    pub async fn list_hosted_contents(&self) -> Vec<Arc<Vec<ContentReference>>> {
+        let get_contents = |slot: &SlotView<'_>| slot.replica.get_prerequisites().contents;
+        let mut hosted = collect_from_replicas(&self.mailboxes, get_contents).await;
+        hosted.extend(self.spares.list_contents().into_iter().map(|(_, contents)| contents));
+        hosted
     }
 
     pub fn create_replica_context(&self) -> ReplicaContext<'_> {
@@ -95,11 +117,4 @@ impl Host {
             self.membership.set_fault(FaultSource::Processes, Some(reason));
         })
     }
-}
-
-/// Runs `operation` on a thread that may block.
-pub(crate) async fn run_blocking<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
-    operation: impl FnOnce() -> Result<T, E> + Send + 'static,
-) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(operation).await?.map_err(Into::into)
 }

@@ -1,5 +1,6 @@
 //! The per-host agent of Understudy.
 
+mod announcer;
 mod api;
 mod claim_collector;
 mod clock;
@@ -13,9 +14,12 @@ pub mod heap;
 mod host;
 mod load;
 mod locator;
+mod mailbox;
 mod match_files;
 mod match_history;
 mod match_locks;
+mod match_removal;
+mod member_limit;
 pub mod membership;
 mod memory_limits;
 mod metrics;
@@ -23,9 +27,12 @@ mod node;
 mod process_watch;
 mod results;
 mod retention;
+mod return_path;
+mod sdk_mirror;
 pub mod service;
 mod shard;
 mod spare_pool;
 mod status_publisher;
 mod token_agents;
 mod transfer;
+mod transfer_state;

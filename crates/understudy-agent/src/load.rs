@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use understudy_core::placement::{
-    CpuCost, CpuMeter, CpuSample, ReplicaCpu, SecondSpareLimit, SecondSpareLoad,
+    CpuCost, CpuMeter, CpuSample, Rank, ReplicaCpu, SecondSpareLimit, SecondSpareLoad,
 };
+use understudy_core::replica::Replica;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{CpuLoad, HostLoad};
 
@@ -21,7 +22,7 @@ use crate::metrics::Metrics;
 const MATCH_OOM_SCORE: &str = "500";
 const SECOND_SPARE_OOM_SCORE: &str = "1000";
 
-/// What a match process is used for.
+/// The [`Rank`] of the replica of a match process. A process that only holds pages is a spare.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Usage {
     Primary,
@@ -78,6 +79,8 @@ pub(crate) struct Reservation {
     tracker: Arc<LoadTracker>,
     id: u64,
     usage: Usage,
+    /// Whether a primary or a backup would leave for the repair of another match, as a spare does.
+    can_yield: bool,
     memory_bytes: u64,
     process_id: Option<u32>,
 }
@@ -141,27 +144,10 @@ impl LoadTracker {
         memory_bytes: u64,
     ) -> Option<Reservation> {
         self.update_load(|load| {
-            let has_room = !self.is_closed.load(Ordering::Relaxed)
-                && (usage == Usage::Spare || self.has_replica_room(load))
+            let has_capacity = !self.is_closed.load(Ordering::Relaxed)
+                && (usage == Usage::Spare || self.has_replica_capacity(load))
                 && load.memory_bytes.saturating_add(memory_bytes) <= self.memory_capacity_bytes;
-            has_room.then(|| self.create_reservation(load, usage, memory_bytes))
-        })
-    }
-
-    /// Reserves memory beyond the capacity, for the successor of a member or candidate on this host. Both
-    /// exist only until the claim. Returns `None` unless twice the memory of `process` is available.
-    pub fn reserve_successor(
-        self: &Arc<Self>,
-        memory_bytes: u64,
-        process: ProcessLoad,
-    ) -> Option<Reservation> {
-        let has_room = memory_bytes <= self.memory_capacity_bytes
-            && check_memory_limits(|limit| {
-                process.private_bytes <= limit.total_bytes.saturating_sub(limit.used_bytes) / 2
-            });
-        self.update_load(|load| {
-            (has_room && !self.is_closed.load(Ordering::Relaxed))
-                .then(|| self.create_reservation(load, Usage::Spare, memory_bytes))
+            has_capacity.then(|| self.create_reservation(load, usage, memory_bytes))
         })
     }
 
@@ -186,7 +172,7 @@ impl LoadTracker {
         cpu.process_millicores = process.millicores.map_or(cpu.process_millicores, f64::from);
         self.update_load(|load| {
             let total = self.sum_second_spares(&meter, SecondSpareLoad { memory_bytes, cpu });
-            let has_room = self.allows_second_spares
+            let has_capacity = self.allows_second_spares
                 && !self.is_closed.load(Ordering::Relaxed)
                 && SecondSpareLimit::ADMISSION.allows_load(
                     self.memory_capacity_bytes,
@@ -195,7 +181,7 @@ impl LoadTracker {
                 );
             let usage = Usage::SecondSpare(match_id);
             let reservation =
-                has_room.then(|| self.create_reservation(load, usage, memory_bytes))?;
+                has_capacity.then(|| self.create_reservation(load, usage, memory_bytes))?;
             self.second_spares.lock().entry(reservation.id).and_modify(|it| {
                 (it.estimated_cost, it.estimated_bytes) = (cpu, process.private_bytes)
             });
@@ -219,9 +205,11 @@ impl LoadTracker {
         memory_bytes: u64,
     ) -> Reservation {
         let id = self.reservation_count.fetch_add(1, Ordering::Relaxed);
+        let tracker = self.clone();
         let reservation =
-            Reservation { tracker: self.clone(), id, usage, memory_bytes, process_id: None };
+            Reservation { tracker, id, usage, can_yield: false, memory_bytes, process_id: None };
         reservation.add_share(load);
+        self.load_increase.notify_one();
         reservation
     }
 
@@ -243,11 +231,11 @@ impl LoadTracker {
             .rfind(|id| !skipped_ids.contains(id))?;
         let total = self.sum_second_spares(&self.cpu_meter.lock(), SecondSpareLoad::default());
         let load = *self.load.lock();
-        let has_room = self.allows_second_spares
+        let has_capacity = self.allows_second_spares
             && !self.lacks_disk_space.load(Ordering::Relaxed)
             && SecondSpareLimit::EVICTION.allows_load(self.memory_capacity_bytes, load, total)
             && has_available_memory(SecondSpareLimit::EVICTION, 0);
-        (!has_room).then_some(match_id)
+        (!has_capacity).then_some(match_id)
     }
 
     /// Returns a number that grows whenever a process becomes a primary or a backup.
@@ -293,7 +281,7 @@ impl LoadTracker {
         self.cpu_meter.lock().choose_shard()
     }
 
-    fn has_replica_room(&self, load: &HostLoad) -> bool {
+    fn has_replica_capacity(&self, load: &HostLoad) -> bool {
         load.primary_count + load.backup_count < self.replica_capacity
     }
 
@@ -316,7 +304,7 @@ impl Reservation {
     }
 
     fn get_spare_bytes(&self) -> u64 {
-        if self.usage == Usage::Spare { self.memory_bytes } else { 0 }
+        if self.usage == Usage::Spare || self.can_yield { self.memory_bytes } else { 0 }
     }
 
     pub fn set_process_id(&mut self, process_id: u32) {
@@ -337,37 +325,52 @@ impl Reservation {
         }
     }
 
-    /// A spare that a claim has named counts as a member even on a full host.
+    /// Counts the process as that of `replica`, even on a full host.
+    pub fn follow_replica(&mut self, replica: &Replica) {
+        let usage = match replica.get_rank() {
+            Rank::Primary => Usage::Primary,
+            Rank::Backup => Usage::Backup,
+            Rank::Spare => Usage::Spare,
+            Rank::SecondSpare => Usage::SecondSpare(replica.get_descriptor().id),
+        };
+        self.update_share(usage, replica.can_yield_to_repair());
+    }
+
     pub fn set_usage(&mut self, usage: Usage) {
-        if usage != self.usage {
-            self.tracker.clone().update_load(|load| self.move_share(load, usage));
+        self.update_share(usage, false);
+    }
+
+    fn update_share(&mut self, usage: Usage, can_yield: bool) {
+        if (usage, can_yield) != (self.usage, self.can_yield) {
+            self.tracker.clone().update_load(|load| self.move_share(load, usage, can_yield));
         }
     }
 
     /// Counts a spare as a backup. Returns false, and changes nothing, if the host is full.
     pub fn try_become_member(&mut self) -> bool {
         self.tracker.clone().update_load(|load| {
-            let has_room = matches!(self.usage, Usage::Primary | Usage::Backup)
-                || self.tracker.has_replica_room(load);
-            if has_room {
-                self.move_share(load, Usage::Backup);
+            let has_capacity = matches!(self.usage, Usage::Primary | Usage::Backup)
+                || self.tracker.has_replica_capacity(load);
+            if has_capacity {
+                self.move_share(load, Usage::Backup, false);
             }
-            has_room
+            has_capacity
         })
     }
 
-    fn move_share(&mut self, load: &mut HostLoad, usage: Usage) {
+    fn move_share(&mut self, load: &mut HostLoad, usage: Usage, can_yield: bool) {
         let was_second_spare = self.is_second_spare();
         self.remove_share(load);
-        self.usage = usage;
+        (self.usage, self.can_yield) = (usage, can_yield);
         self.add_share(load);
         if self.is_second_spare() != was_second_spare {
             self.update_oom_score();
+            self.tracker.load_increase.notify_one();
         }
     }
 
     fn add_share(&self, load: &mut HostLoad) {
-        let Self { ref tracker, id, usage, memory_bytes, process_id } = *self;
+        let Self { ref tracker, id, usage, memory_bytes, process_id, .. } = *self;
         if let Usage::SecondSpare(match_id) = usage {
             let spare = SecondSpare {
                 match_id,
@@ -383,7 +386,6 @@ impl Reservation {
             load.spare_memory_bytes += self.get_spare_bytes();
             tracker.admission_count.fetch_add((usage != Usage::Spare).into(), Ordering::Relaxed);
         }
-        tracker.load_increase.notify_one();
     }
 
     fn remove_share(&self, load: &mut HostLoad) {

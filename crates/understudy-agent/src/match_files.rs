@@ -157,6 +157,17 @@ impl MatchFiles {
                 }
                 (None, None) => {
                     anyhow::ensure!(epoch == Epoch(0), "the log of the match names no tree");
+                    if let Some(image) = &program.image {
+                        let (results, files) = system_files.capture_image(
+                            &program,
+                            image,
+                            cache,
+                            is_recorded,
+                            progress,
+                        )?;
+                        lazy_files.get_or_init(|| files);
+                        return Ok(LocalAnswer::Complete(results));
+                    }
                     let system =
                         system_files.capture_tree(Duration::ZERO, progress, &mut |_| {})?;
                     let host_files =

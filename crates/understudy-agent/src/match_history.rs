@@ -35,21 +35,28 @@ pub(crate) fn is_failure(report: &ReconfigurationReport) -> bool {
 pub(crate) fn split_history(
     history: &mut Vec<ReconfigurationReport>,
 ) -> Vec<ReconfigurationReport> {
-    let failure_epoch =
-        history.iter().rfind(|report| is_failure(report)).map(|report| report.epoch);
+    let failure = history.iter().rfind(|report| is_failure(report)).cloned();
     let older_count = history.len().saturating_sub(MAX_STATUS_HISTORY_LENGTH);
-    history.extract_if(..older_count, |report| Some(report.epoch) != failure_epoch).collect()
+    history.extract_if(..older_count, |report| Some(&*report) != failure.as_ref()).collect()
 }
 
 /// Adds `reports` to `history`, which then is ordered, bounded and free of duplicates.
-/// Of two reports on one epoch, the one with measurements stays.
+/// A report without measurements stands in for one of its epoch and cause, until that arrives.
 pub(crate) fn merge_history(
     history: &mut Vec<ReconfigurationReport>,
     reports: impl IntoIterator<Item = ReconfigurationReport>,
 ) {
     history.extend(reports);
-    history.sort_by_key(|report| (report.epoch, !report.has_measurements()));
-    history.dedup_by_key(|report| report.epoch);
+    history.sort_by_key(|it| {
+        (it.epoch, it.has_measurements(), it.completed_at, it.replaced_host.clone())
+    });
+    let measured = history.iter().filter(|it| it.has_measurements());
+    let measured: Vec<_> = measured.map(|it| (it.epoch, it.cause)).collect();
+    history.retain(|it| it.has_measurements() || !measured.contains(&(it.epoch, it.cause)));
+    history.dedup_by(|later, earlier| {
+        (later.epoch, later.cause) == (earlier.epoch, earlier.cause)
+            && (later == earlier || !earlier.has_measurements())
+    });
     history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
 }
 
@@ -79,6 +86,8 @@ pub(crate) async fn archive_history(
 
 #[cfg(test)]
 mod tests {
+    use understudy_protocol::time::WallTime;
+
     use super::*;
 
     fn create_report(resumed_microseconds: u64) -> ReconfigurationReport {
@@ -107,6 +116,15 @@ mod tests {
         let archive = HistoryArchive::decode_record(value.unwrap().as_bytes()).unwrap();
         let epochs: Vec<_> = archive.reports.iter().map(|report| report.epoch.0).collect();
         assert_eq!(epochs, [1, 2, 3]);
+    }
+
+    #[test]
+    fn keeps_each_change_of_one_epoch_once() {
+        let first = create_report(70);
+        let second = ReconfigurationReport { completed_at: WallTime(2), ..first.clone() };
+        let mut history = vec![second.clone()];
+        merge_history(&mut history, [first.clone(), second.clone(), create_report(0)]);
+        assert_eq!(history, [first, second]);
     }
 
     #[test]

@@ -78,14 +78,14 @@ fn read_cgroup_limits(
     limits
 }
 
-/// Returns whether all limits on this process satisfy `has_room`.
-pub(crate) fn check_memory_limits(has_room: impl Fn(MemoryLimit) -> bool) -> bool {
+/// Returns whether all limits on this process satisfy `has_capacity`.
+pub(crate) fn check_memory_limits(has_capacity: impl Fn(MemoryLimit) -> bool) -> bool {
     let Ok(memory) = Meminfo::current() else { return false };
     let total_bytes = memory.mem_total;
     let used_bytes = total_bytes.saturating_sub(memory.mem_available.unwrap_or(memory.mem_free));
     let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = read_cgroup_limits(Path::new(CGROUP_MOUNT_POINT), &memberships, total_bytes);
-    limits.into_iter().chain([MemoryLimit { total_bytes, used_bytes }]).all(has_room)
+    limits.into_iter().chain([MemoryLimit { total_bytes, used_bytes }]).all(has_capacity)
 }
 
 #[cfg(test)]

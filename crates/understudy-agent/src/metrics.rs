@@ -1,5 +1,7 @@
 //! The Prometheus metrics of an agent. No metric has a label for each match.
 
+mod matchmaking;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use prometheus_client::encoding::text::encode;
@@ -8,15 +10,20 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
+use strum::VariantArray;
+use understudy_operator::api::ShortageCause;
 use understudy_protocol::overload::{OverloadCause, OverloadReport};
 use understudy_protocol::records::{
     CpuLoad, HostLoad, MatchOutcome, ReconfigurationCause, ReconfigurationReport, convert_to_cores,
 };
+use understudy_protocol::replication::TakeoverCause;
+use understudy_protocol::time::WallTime;
+
+pub use self::matchmaking::MatchmakingMetrics;
 
 type Label = [(&'static str, &'static str); 1];
 type FloatGauge = Gauge<f64, AtomicU64>;
 type HistogramFamily = Family<Label, Histogram, fn() -> Histogram>;
-use understudy_protocol::time::WallTime;
 
 /// The upper bounds, in seconds, of the buckets of all durations.
 const DURATION_BUCKETS: [f64; 12] =
@@ -71,7 +78,7 @@ pub struct Traffic {
 /// Where the members of a match differed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DriftKind {
-    /// In the output, so the backup is replaced.
+    /// In the output.
     Output,
     /// In memory only.
     Memory,
@@ -80,12 +87,14 @@ pub enum DriftKind {
 /// The values that are sampled when the metrics are scraped.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct HostSample {
-    /// The number of members on this host whose match is paused for lack of the other member.
+    /// The number of members on this host whose match is paused for lack of a commit quorum.
     pub unprotected_replica_count: usize,
-    /// The number of primaries on this host that have a staged spare.
+    /// The number of primaries on this host that have a third member or staged pages.
     pub staged_primary_count: usize,
     /// The number of those that have none, although the start of their match has completed.
     pub unstaged_primary_count: usize,
+    /// For each primary on this host whose match has fewer members than it aims for, the cause.
+    pub shortage_causes: Vec<ShortageCause>,
     /// The number of players of the primaries on this host.
     pub player_count: usize,
     /// The recent reports of the primaries that do not keep up.
@@ -115,11 +124,14 @@ pub struct HostSample {
 /// loop reports traffic in batches and not for each packet.
 #[derive(Debug)]
 pub struct Metrics {
+    /// The metrics of pools, allocations and events.
+    pub matchmaking: MatchmakingMetrics,
     registry: Registry,
     replicas: Family<Label, Gauge>,
     unprotected_replicas: Gauge,
     staged_primaries: Gauge,
     unstaged_primaries: Gauge,
+    underreplicated_primaries: Family<Label, Gauge>,
     players: Gauge,
     overloaded_primaries: Family<Label, Gauge>,
     overload_longest_step_seconds: Family<Label, FloatGauge>,
@@ -142,8 +154,10 @@ pub struct Metrics {
     shard_saturation_ratio: Family<[(&'static str, usize); 1], FloatGauge>,
     dropped_packets: Family<[(&'static str, String); 2], Counter>,
     reconfigurations: Family<Label, Counter>,
+    takeovers: Family<Label, Counter>,
     freeze_seconds: HistogramFamily,
     drifts: Family<Label, Counter>,
+    undecided_votes: Counter,
     match_ends: Family<Label, Counter>,
     received_packets: Family<Label, Counter>,
     received_bytes: Family<Label, Counter>,
@@ -191,22 +205,24 @@ impl Default for Metrics {
                 Self {
                     $($name: register_metric(&mut registry, stringify!($name), $help),)*
                     freeze_seconds,
+                    matchmaking: MatchmakingMetrics::register_metrics(&mut registry),
                     registry,
                 }
             };
         }
         let metrics = register_metrics! {
             replicas: "Replicas on this host, by role",
-            unprotected_replicas: "Members on this host whose match waits for a new backup",
-            staged_primaries: "Primaries on this host that have a staged spare",
-            unstaged_primaries: "Primaries of started matches on this host that have no staged spare",
+            unprotected_replicas: "Members on this host whose match is paused for lack of a commit quorum",
+            staged_primaries: "Primaries on this host that have a third member or staged pages",
+            unstaged_primaries: "Primaries of started matches on this host that have no third member and no staged pages",
+            underreplicated_primaries: "Primaries of started matches on this host that have fewer members than they aim for, by cause",
             players: "Players of the primaries on this host",
             overloaded_primaries: "Primaries on this host that have recently not kept up with real time, by cause",
             overload_longest_step_seconds: "CPU time of the longest step of the overloaded primaries, by cause",
             overload_clock_lag_ratio: "Largest share of real time that the clocks of an overloaded primary lost, by cause",
             arbiter_reachable: "Whether the arbiter answered a read during this scrape, and has no alarm NOSPACE",
             arbiter_data_loss_timestamp_seconds: "Unix time at which the latest data loss of the arbiter was detected, or 0",
-            unrecorded_members: "Primaries and backups whose record the arbiter has lost, so that they cannot fail over",
+            unrecorded_members: "Members whose record the arbiter has lost, so that they cannot fail over",
             etcd_requests: "Requests sent to etcd, with resends and status probes",
             partners: "Other hosts in the cell of this one",
             cordoned: "Whether this host refuses new matches",
@@ -221,8 +237,10 @@ impl Default for Metrics {
             host_saturation_ratio: "Share of the CPU capacity that is used or unavailable",
             shard_saturation_ratio: "Share of a core that a shard uses, or 1 while it keeps dropping packets",
             dropped_packets: "Datagrams that the kernel dropped at the sockets of a shard, by class",
-            reconfigurations: "Epochs that this host claimed, by cause",
+            reconfigurations: "Starts, takeovers and replacements of members that this host claimed, by cause",
+            takeovers: "Claims on a new epoch that this host won, by trigger",
             drifts: "Differences between the members of a match, by kind",
+            undecided_votes: "Drifts after which no two members agreed, so that the surviving state may be damaged",
             match_ends: "Ends of matches that this host recorded, by outcome",
             received_packets: "Datagrams and frames received, by class",
             received_bytes: "Bytes received, by class",
@@ -234,6 +252,9 @@ impl Default for Metrics {
         for label in CAUSES.map(get_cause_label) {
             drop(metrics.reconfigurations.get_or_create(&label));
             drop(metrics.freeze_seconds.get_or_create(&label));
+        }
+        for cause in TakeoverCause::VARIANTS {
+            drop(metrics.takeovers.get_or_create(&[("trigger", cause.into())]));
         }
         for kind in ["output", "memory"] {
             drop(metrics.drifts.get_or_create(&[("kind", kind)]));
@@ -258,6 +279,11 @@ impl Metrics {
         self.freeze_seconds.get_or_create(&label).observe(report.freeze_microseconds as f64 / 1e6);
     }
 
+    /// Counts a takeover that this host has won.
+    pub fn record_takeover(&self, cause: TakeoverCause) {
+        self.takeovers.get_or_create(&[("trigger", cause.into())]).inc();
+    }
+
     /// Counts a difference between the members of a match.
     pub fn record_drift(&self, kind: DriftKind) {
         let kind = match kind {
@@ -265,6 +291,11 @@ impl Metrics {
             DriftKind::Memory => "memory",
         };
         self.drifts.get_or_create(&[("kind", kind)]).inc();
+    }
+
+    /// Counts a drift vote that had no majority.
+    pub fn record_undecided_vote(&self) {
+        self.undecided_votes.inc();
     }
 
     /// Counts the end of a match that this host has written to the arbiter.
@@ -354,6 +385,13 @@ impl Metrics {
         set_gauge(&self.unprotected_replicas, sample.unprotected_replica_count);
         set_gauge(&self.staged_primaries, sample.staged_primary_count);
         set_gauge(&self.unstaged_primaries, sample.unstaged_primary_count);
+        for cause in ShortageCause::VARIANTS {
+            let match_count = sample.shortage_causes.iter().filter(|it| *it == cause).count();
+            set_gauge(
+                &self.underreplicated_primaries.get_or_create(&[("cause", cause.into())]),
+                match_count,
+            );
+        }
         set_gauge(&self.players, sample.player_count);
         self.set_overloads(&sample.overloads);
         set_gauge(&self.arbiter_reachable, sample.is_arbiter_reachable);

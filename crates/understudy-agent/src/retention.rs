@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
-use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
+use understudy_arbiter::{ArbiterError, ListOptions};
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_protocol::records::MatchRecord;
 use understudy_results::MatchCopy;
 
 use crate::api::ApiState;
 use crate::clock::read_wall_time;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
-use crate::match_history::HistoryArchive;
-use crate::shard::{SlotView, collect_from_replicas};
+use crate::mailbox::{SlotView, collect_from_replicas};
+use crate::match_removal::{delete_match, delete_status};
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
@@ -29,16 +29,6 @@ const SHORTAGE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_CONTENT_AGE: Duration = Duration::from_secs(600);
 
 const REMOVAL_CONCURRENCY: usize = 8;
-
-const POOL_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Ends the pooled processes whose pages no member uses any more.
-pub(crate) async fn run_pool_expiry(host: Arc<Host>) {
-    loop {
-        tokio::time::sleep(POOL_EXPIRY_INTERVAL).await;
-        host.spares.remove_expired(host.is_draining());
-    }
-}
 
 pub(crate) async fn run_retention(host: Arc<Host>, api: Arc<ApiState>, retention: Duration) {
     let mut sweeper =
@@ -176,8 +166,7 @@ impl Sweeper {
                 }
                 _ if !is_expired => return Ok(()),
                 Some(record) => {
-                    delete_status(arbiter, match_id, name).await?;
-                    arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
+                    delete_match(arbiter, &self.host.store, &record).await?;
                 }
                 None if self.may_have_lost_record(match_id, name).await? => return Ok(()),
                 None => delete_status(arbiter, match_id, name).await?,
@@ -217,23 +206,4 @@ impl Sweeper {
             && !self.api.expiry.is_removed(match_id)
             && !arbiter.is_removal_proven::<MatchRecord>(name).await?)
     }
-}
-
-/// Deletes the status and the history under `name`, unless they belong to another match than `match_id`.
-pub(crate) async fn delete_status(
-    arbiter: &Arbiter,
-    match_id: MatchId,
-    name: &str,
-) -> Result<(), ArbiterError> {
-    let (status, archive) = tokio::try_join!(
-        arbiter.get_record::<MatchStatus>(name),
-        arbiter.get_record::<HistoryArchive>(name)
-    )?;
-    if let Some(archive) = archive.filter(|archive| archive.value.id == match_id) {
-        arbiter.delete_record::<HistoryArchive>(name, Some(archive.revision)).await?;
-    }
-    if let Some(status) = status.filter(|status| status.value.id == match_id) {
-        arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
-    }
-    Ok(())
 }

@@ -23,6 +23,7 @@ use crate::heap::configure_allocator;
 use crate::membership::host_name::HostName;
 use crate::metrics::Metrics;
 use crate::node::{Node, ReplicaRole};
+use crate::retention::run_retention;
 
 /// After this time, an address or a state directory that is in use is an error.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
@@ -91,7 +92,13 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
         .context("cannot start the API server")?;
     tokio::spawn(crate::api::run_reconciler(api.clone()));
     tokio::spawn(crate::api::run_settlement(api.clone()));
-    node.start_retention(api.clone(), config.limits.get_retention());
+    tokio::spawn(crate::api::run_matchmaking(api.clone(), config.limits.get_retention()));
+    tokio::spawn(crate::api::run_route_sweeper(api.clone()));
+    tokio::spawn(run_retention(
+        node.get_host().clone(),
+        api.clone(),
+        config.limits.get_retention(),
+    ));
     tokio::spawn(crate::api::restore_match_pointers(api.clone()));
     if has_predecessor {
         api.request_settlement();
@@ -169,7 +176,7 @@ async fn drain_with_timeout(
     }
 }
 
-/// Returns once this host has held nothing but spares for `duration`.
+/// Returns once this host has held nothing but staged pages for `duration`.
 async fn wait_until_unneeded(node: &Node, duration: Duration) {
     let mut needed_at = Instant::now();
     loop {

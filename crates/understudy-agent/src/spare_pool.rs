@@ -135,14 +135,14 @@ impl SparePool {
         } else if hosted.reservation.is_second_spare() {
             hosted.reservation.set_usage(Usage::Spare);
         }
-        let has_room =
+        let has_capacity =
             transfer.kind != TransferKind::Start || hosted.reservation.try_become_member();
         let process_id = hosted.process.steps.get_process_id();
         drop(pool);
         let access = ProcessAccess { pool: self.clone(), transfer };
         let writer =
             SpareWriter { access, process_id, is_pass_complete: false, requires_cpu_share: false };
-        ensure!(has_room, "the host has no room for another replica");
+        ensure!(has_capacity, "the host has no room for another replica");
         Ok(writer)
     }
 }

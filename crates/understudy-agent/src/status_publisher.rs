@@ -1,11 +1,11 @@
-//! Writes the advisory status of one match to the arbiter, off the path of a failover.
+//! Writes the advisory status of one match and its events to the arbiter, off the path of a failover.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use understudy_arbiter::{Arbiter, ArbiterError, Versioned};
+use understudy_matchmaking::{MatchStore, Observation, StoreError};
 use understudy_protocol::ids::{Epoch, Revision};
 use understudy_protocol::records::{MatchRecord, MatchStatus, ReconfigurationReport};
 
@@ -23,9 +23,6 @@ const MAX_WRITE_DELAY: Duration = Duration::from_secs(2);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// The bound on the former spares in a status. The oldest is dropped.
-const MAX_FORMER_SPARE_COUNT: usize = 4;
-
 /// Publishes the latest status that it was given. After it is dropped, one more attempt is made.
 pub(crate) struct StatusPublisher {
     latest: watch::Sender<MatchStatus>,
@@ -35,9 +32,10 @@ impl StatusPublisher {
     pub fn start_publisher(host: &Arc<Host>, name: String, status: MatchStatus) -> Self {
         let (latest, mut receiver) = watch::channel(status);
         let arbiter = host.arbiter.create_advisory_client();
-        let membership = host.membership.clone();
+        let (membership, store) = (host.membership.clone(), host.store.clone());
         host.runtime.spawn(async move {
             let mut is_new_match = receiver.borrow().epoch <= Epoch(1);
+            let mut announced = None;
             while receiver.changed().await.is_ok() {
                 if std::mem::take(&mut is_new_match) {
                     let reconfiguration = receiver.wait_for(|status| status.epoch > Epoch(1));
@@ -48,7 +46,11 @@ impl StatusPublisher {
                 // The wait ends early only if the publisher is dropped.
                 let _ = tokio::time::timeout(delay, receiver.wait_for(|_| false)).await;
                 let status = receiver.borrow_and_update().clone();
-                if write_status(&arbiter, &name, &status).await.is_err()
+                let current = Some((status.epoch, status.has_listened));
+                if announced != current && announce_status(&store, &name, &status).await.is_ok() {
+                    announced = current;
+                }
+                if (write_status(&arbiter, &name, &status).await.is_err() || announced != current)
                     && receiver.has_changed().is_ok()
                 {
                     tokio::time::sleep(RETRY_DELAY).await;
@@ -70,6 +72,16 @@ impl StatusPublisher {
     pub fn get_status(&self) -> MatchStatus {
         self.latest.borrow().clone()
     }
+}
+
+/// Appends the events of the match of `status` that are not in the log yet.
+pub(crate) async fn announce_status(
+    store: &MatchStore,
+    name: &str,
+    status: &MatchStatus,
+) -> Result<(), StoreError> {
+    let listening_id = status.has_listened.then_some(status.id);
+    store.announce_match(name, Observation { listening_id, lost_revision: None }).await.map(drop)
 }
 
 /// Stores the status of a match that has just started, in one request if the name has none.
@@ -103,17 +115,6 @@ async fn is_current_match(
     Ok(record.is_some_and(|record| record.value.descriptor.id == status.id))
 }
 
-/// Returns the hosts of the current and former spares of `previous` that `status` does not name, newest first.
-fn list_former_spare_hosts(previous: &MatchStatus, status: &MatchStatus) -> Vec<String> {
-    let member_hosts = status.history.iter().flat_map(|it| [&it.primary_host, &it.backup_host]);
-    let mut named_hosts: HashSet<_> = status.list_spare_hosts().chain(member_hosts).collect();
-    (previous.list_spare_hosts().chain(&previous.former_spare_hosts))
-        .filter(|name| named_hosts.insert(name))
-        .take(MAX_FORMER_SPARE_COUNT)
-        .cloned()
-        .collect()
-}
-
 /// Stores `status` with the history of earlier primaries, unless a later primary has written.
 /// `stored` is what the arbiter is presumed to hold.
 async fn replace_status(
@@ -130,7 +131,6 @@ async fn replace_status(
             merge_history(&mut merged.history, previous.history.iter().cloned());
             merged.overload = merged.overload.or_else(|| previous.overload.clone());
             merged.has_listened |= previous.has_listened;
-            merged.former_spare_hosts = list_former_spare_hosts(previous, status);
             if previous.epoch > status.epoch {
                 merged = MatchStatus { history: merged.history, ..previous.clone() };
             }

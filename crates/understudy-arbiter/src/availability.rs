@@ -1,4 +1,4 @@
-//! The evidence that a store answers with a quorum, which a replica needs before it seals its log.
+//! The evidence that a store answers with a quorum.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;

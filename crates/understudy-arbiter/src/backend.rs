@@ -2,9 +2,9 @@
 
 use crate::ArbiterConfig;
 use crate::builtin::BuiltinClient;
-use crate::content::{CONTENT_KEY, ClientIdentity, Guard};
 use crate::error::ArbiterError;
 use crate::etcd::EtcdClient;
+use crate::guard::{CONTENT_KEY, ClientIdentity, Guard};
 use crate::request::{Batch, BatchResult, Rejection, Scan, ScanResult, Transaction};
 
 /// A connection to a store. Each request is resent until it is answered or its future is dropped,

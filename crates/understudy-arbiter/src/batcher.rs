@@ -5,7 +5,6 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
@@ -35,6 +34,10 @@ const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(20);
 /// The time for which the latency of a batch applies.
 const LATENCY_LIFETIME: Duration = Duration::from_millis(200);
 
+/// The batches that may follow each other without `Pace::min_interval`, so that the requests of one command
+/// do not wait in an idle queue.
+const MAX_BURST_COUNT: u32 = 4;
+
 type Reply = Result<Outcome, ArbiterError>;
 
 struct Call {
@@ -50,27 +53,35 @@ enum BatchEnd {
     Interrupted(Vec<Call>),
 }
 
+/// When the batches of a queue may leave.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Pace {
+    /// Whether a call that just misses a batch leaves at once in a second one, which costs a request.
+    pub is_urgent: bool,
+    /// The least mean time from one batch to the next.
+    pub min_interval: Duration,
+}
+
 /// A queue of transactions.
 pub(crate) struct Batcher {
     queue: mpsc::Sender<Call>,
     backend: Arc<GuardedBackend>,
     is_idle: watch::Receiver<bool>,
-    is_urgent: Arc<AtomicBool>,
+    pace: watch::Sender<Pace>,
 }
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
     pub(crate) fn start_batcher(backend: Arc<GuardedBackend>) -> Self {
-        let is_urgent = Arc::new(AtomicBool::new(false));
+        let (pace, pace_receiver) = watch::channel(Pace::default());
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, is_idle) = watch::channel(true);
-        tokio::spawn(dispatch_batches(backend.clone(), is_urgent.clone(), receiver, idle_sender));
-        Self { queue, backend, is_idle, is_urgent }
+        tokio::spawn(dispatch_batches(backend.clone(), pace_receiver, receiver, idle_sender));
+        Self { queue, backend, is_idle, pace }
     }
 
-    /// Lets a call that just misses a batch leave at once in a second one, which costs a request.
-    pub(crate) fn set_urgent(&self, is_urgent: bool) {
-        self.is_urgent.store(is_urgent, Ordering::Relaxed);
+    pub(crate) fn set_pace(&self, pace: Pace) {
+        self.pace.send_replace(pace);
     }
 
     /// Returns once no transaction is queued or in flight.
@@ -101,14 +112,16 @@ impl Batcher {
 
 async fn dispatch_batches(
     backend: Arc<GuardedBackend>,
-    is_urgent: Arc<AtomicBool>,
+    pace: watch::Receiver<Pace>,
     mut queue: mpsc::Receiver<Call>,
     is_idle: watch::Sender<bool>,
 ) {
     let (mut pending, mut batches) = (VecDeque::new(), JoinSet::new());
     let (mut answered_at, mut latency) = (Instant::now(), Duration::ZERO);
+    // The time at which all batches so far would have left, at the least interval.
+    let mut paced_until = Instant::now();
     loop {
-        let is_urgent = is_urgent.load(Ordering::Relaxed);
+        let Pace { is_urgent, min_interval } = *pace.borrow();
         if pending.is_empty() || batches.len() > usize::from(is_urgent) {
             let is_now_idle = batches.is_empty() && queue.is_empty();
             is_idle.send_if_modified(|it| std::mem::replace(it, is_now_idle) != is_now_idle);
@@ -129,6 +142,12 @@ async fn dispatch_batches(
         if !is_urgent && latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
             sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
+        // A full batch gains nothing from a wait.
+        let delay =
+            (paced_until - Instant::now()).saturating_sub(min_interval * (MAX_BURST_COUNT - 1));
+        if !delay.is_zero() && pending.len() + queue.len() < MAX_OPERATION_COUNT {
+            sleep(delay).await;
+        }
         while pending.len() < MAX_OPERATION_COUNT
             && let Ok(call) = queue.try_recv()
         {
@@ -136,6 +155,9 @@ async fn dispatch_batches(
         }
         let (batch, calls) = take_batch(&mut pending);
         if !calls.is_empty() {
+            let now = Instant::now();
+            paced_until =
+                (paced_until.max(now) + min_interval).min(now + min_interval * MAX_BURST_COUNT);
             batches.spawn(send_batch(backend.clone(), batch, calls));
         }
     }

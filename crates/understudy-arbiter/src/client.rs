@@ -7,8 +7,8 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
 use crate::ArbiterConfig;
-use crate::content::ClientIdentity;
 use crate::error::ArbiterError;
+use crate::guard::ClientIdentity;
 use crate::request::{Entry, Outcome};
 use crate::shards::{CreationCondition, Shards, split_revision};
 use crate::store::{Call, Queue};
@@ -36,7 +36,7 @@ pub struct Versioned<T> {
 #[derive(Clone)]
 pub struct Arbiter {
     pub(crate) shards: Arc<Shards>,
-    is_advisory: bool,
+    pub(crate) is_advisory: bool,
 }
 
 impl Arbiter {
@@ -98,11 +98,25 @@ impl Arbiter {
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
         if !self.is_advisory {
-            let store =
-                self.shards.get_store(Call::new(Queue::Reads), split_revision(expected).0).await?;
-            store.wait_for_loss_detection().await?;
+            self.wait_for_loss_detection(expected).await?;
         }
         self.write_record(name, expected, None, record).await
+    }
+
+    /// Like [`Self::compare_and_swap`] for a claim that no player waits for. It delays no other claim.
+    pub async fn swap_in_background<T: StoredRecord + Clone>(
+        &self,
+        name: &str,
+        expected: Revision,
+        record: &T,
+    ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        self.wait_for_loss_detection(expected).await?;
+        self.create_advisory_client().write_record(name, expected, None, record).await
+    }
+
+    async fn wait_for_loss_detection(&self, revision: Revision) -> Result<(), ArbiterError> {
+        let (call, shard_index) = (Call::new(Queue::Reads), split_revision(revision).0);
+        self.shards.get_store(call, shard_index).await?.wait_for_loss_detection().await
     }
 
     /// Like [`Self::compare_and_swap`] for an absent `name`, but stores nothing unless `condition` holds. Only
@@ -127,6 +141,12 @@ impl Arbiter {
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
         let key = format_checked_key::<T>(name)?;
         let value = encode_checked_record(&key, record)?;
+        // `start_call` yields only to the claims at shard 0.
+        if self.is_advisory && split_revision(expected).0 != 0 {
+            let store =
+                self.shards.get_store(Call::new(Queue::Advisory), split_revision(expected).0);
+            store.await?.yield_to_claims().await;
+        }
         let call = self.start_call(Queue::Claims).await;
         let outcome = match expected {
             Revision(0) => {
@@ -212,10 +232,12 @@ impl Arbiter {
     }
 
     /// Returns a call in `queue`, or in the queue that an advisory client uses instead.
-    async fn start_call(&self, queue: Queue) -> Call {
+    pub(crate) async fn start_call(&self, queue: Queue) -> Call {
         self.yield_to_claims().await;
         match queue {
-            Queue::Claims | Queue::Reads if self.is_advisory => Call::new(Queue::Advisory),
+            Queue::Claims | Queue::Reads | Queue::Transactions if self.is_advisory => {
+                Call::new(Queue::Advisory)
+            }
             _ => Call::new(queue),
         }
     }
@@ -237,7 +259,10 @@ pub(crate) fn format_checked_key<T: StoredRecord>(name: &str) -> Result<String, 
     Ok(T::format_key(name))
 }
 
-fn encode_checked_record<T: StoredRecord>(key: &str, record: &T) -> Result<Vec<u8>, ArbiterError> {
+pub(crate) fn encode_checked_record<T: StoredRecord>(
+    key: &str,
+    record: &T,
+) -> Result<Vec<u8>, ArbiterError> {
     let value = record.encode_record();
     if value.len() > MAX_RECORD_BYTES {
         return Err(ArbiterError::InvalidRequest(format!(

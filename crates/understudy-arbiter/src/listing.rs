@@ -20,6 +20,8 @@ const PREFETCHED_PAGE_COUNT: usize = 4;
 /// The records to list. The default selects all.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ListOptions {
+    /// Selects the names that start with this and a slash.
+    pub parent: Option<String>,
     /// Selects names that sort after this one, bytewise.
     pub start_after: Option<String>,
     /// The largest number of records to return.
@@ -113,14 +115,18 @@ impl Arbiter {
             return Err(ArbiterError::InvalidRequest("limit is 0; expected at least 1".into()));
         }
         let changed_since = options.changed_since.unwrap_or_default();
+        let prefix = match &options.parent {
+            Some(parent) => format_checked_key::<T>(parent)? + "/",
+            None => T::KEY_PREFIX.to_owned(),
+        };
         let mut start = match &options.start_after {
             Some(name) => format_checked_key::<T>(name)? + "\0",
-            None => T::KEY_PREFIX.to_owned(),
+            None => prefix.clone(),
         };
         while let Ok(permit) = sender.reserve().await {
             let limit = remaining_count.min(PAGE_ENTRY_COUNT) as u32;
             let selection = Selection::Entries { limit, changed_since };
-            let page = self.scan_keys(create_scan::<T>(start, selection)).await?;
+            let page = self.scan_keys(create_scan(&prefix, start, selection)).await?;
             remaining_count = remaining_count.saturating_sub(page.entries.len());
             let last_entry = page.entries.last().filter(|_| page.has_more && remaining_count > 0);
             let next_start = last_entry.map(|entry| format!("{}\0", entry.key));
@@ -154,7 +160,7 @@ impl Arbiter {
     /// Returns the number of records of type `T`, including any whose creation in another shard than 0
     /// has not finished.
     pub async fn count_records<T: StoredRecord>(&self) -> Result<u64, ArbiterError> {
-        let scan = create_scan::<T>(T::KEY_PREFIX.to_owned(), Selection::Count);
+        let scan = create_scan(T::KEY_PREFIX, T::KEY_PREFIX.to_owned(), Selection::Count);
         Ok(self.scan_keys(scan).await?.key_count)
     }
 
@@ -168,14 +174,14 @@ impl Arbiter {
         let selection = Selection::Entries { limit: 512, changed_since: Revision(0) };
         let find_creation_time =
             |entry: &Entry| decode_entry(entry).ok().map(|it| get_creation_time(&it.value));
-        let scan = create_scan::<T>(T::KEY_PREFIX.to_owned(), selection);
+        let scan = create_scan(T::KEY_PREFIX, T::KEY_PREFIX.to_owned(), selection);
         self.shards.restore_pointers(scan, find_creation_time).await
     }
 }
 
-/// Returns a scan from `start` to the last key of type `T`.
-fn create_scan<T: StoredRecord>(start: String, selection: Selection) -> Scan {
-    let stem = T::KEY_PREFIX.strip_suffix('/').expect("every KEY_PREFIX ends with a slash");
+/// Returns a scan from `start` to the last key with `prefix`.
+fn create_scan(prefix: &str, start: String, selection: Selection) -> Scan {
+    let stem = prefix.strip_suffix('/').expect("every prefix ends with a slash");
     // '0' is the character after '/'.
     Scan { start, end: format!("{stem}0"), selection }
 }

@@ -114,6 +114,17 @@ impl Arbiter {
             .is_some_and(|log| log.revision > revision && log.value.has_removal_since(key_hash, 0)))
     }
 
+    /// Returns whether `name` has no record. If so, no [`Self::create_record`] with an earlier generation creates one.
+    pub async fn prevent_creation<T: StoredRecord>(
+        &self,
+        name: &str,
+    ) -> Result<bool, ArbiterError> {
+        let key = format_checked_key::<T>(name)?;
+        // A creator may have written its pointer, and not yet its record.
+        Ok(self.remove_record::<T>(name, Revision(0)).await?
+            && self.shards.release_pointer(Call::new(Queue::Background), &key).await?)
+    }
+
     /// Like [`Self::delete_record`], and makes [`Self::create_record`] refuse all earlier generations
     /// of `name`.
     pub async fn remove_record<T: StoredRecord>(

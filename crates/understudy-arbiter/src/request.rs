@@ -5,6 +5,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::Revision;
 
+/// The time after which a call, or one page of a listing, fails as unavailable.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The key that probes read, and that is written with a periodic witness. Its value is empty, so its writes need no condition.
+pub(crate) const PROBE_KEY: &str = "probe";
+
 /// A predicate on the revision of a key, which is 0 if the key is absent.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Condition {

@@ -24,6 +24,17 @@ const MAX_UNPROVEN_DURATION: Duration = Duration::from_hours(24);
 const NO_MEMBER_REASON: &str =
     "the arbiter has lost data, and no member has reported the match since";
 
+/// What the arbiter shows to a replica of a match whose record was once stored.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum RecordEvidence {
+    /// The record, which has an end or is verified.
+    Found(Box<Versioned<MatchRecord>>),
+    /// The match was removed.
+    Removed,
+    /// The shard has lost the record. Its present content begins at this revision.
+    Lost(Revision),
+}
+
 /// Returns the key that shows since when a match from before a data loss has had a verified record again.
 fn format_marker_key(descriptor: &MatchDescriptor) -> String {
     format!("restored/{}", descriptor.id)
@@ -93,6 +104,41 @@ impl Arbiter {
         join_revision(shard_index, content.map_or(Revision(0), |it| it.get_observed_revision()))
     }
 
+    /// Returns what `stored` proves to a replica of the match of `descriptor`. It is the result of a request
+    /// that was sent when the replica knew `known_revision`, which is that of its record, or of
+    /// [`RecordEvidence::Lost`].
+    ///
+    /// If the shard lacks a write of its present content, that content is replaced. So any replica detects
+    /// a rollback, even if the host that made the write has died since.
+    pub async fn evaluate_match_record(
+        &self,
+        descriptor: &MatchDescriptor,
+        known_revision: Revision,
+        stored: Option<Versioned<MatchRecord>>,
+    ) -> Result<RecordEvidence, ArbiterError> {
+        match stored.filter(|stored| stored.value.descriptor.id == descriptor.id) {
+            Some(stored)
+                if stored.value.end.is_some()
+                    || (stored.value.is_active() && stored.revision >= known_revision) =>
+            {
+                return Ok(RecordEvidence::Found(Box::new(stored)));
+            }
+            None if self.is_match_removed(descriptor, known_revision).await? => {
+                return Ok(RecordEvidence::Removed);
+            }
+            _ => {}
+        }
+        let shard_index = descriptor.arbiter_shard;
+        let store = self.shards.get_store(Call::new(Queue::Reads), shard_index).await?;
+        let get_loss_revision =
+            || store.find_content().map_or(Revision(0), |content| content.get_loss_revision());
+        let known_revision = split_revision(known_revision).1;
+        if known_revision > get_loss_revision() {
+            store.report_lost_write(known_revision).await?;
+        }
+        Ok(RecordEvidence::Lost(join_revision(shard_index, get_loss_revision())))
+    }
+
     /// Returns whether a record of `name` that a preceding read has not found was removed, and not lost.
     pub async fn is_removal_proven<T: StoredRecord>(
         &self,
@@ -107,7 +153,8 @@ impl Arbiter {
     }
 
     /// Returns whether the match of `descriptor`, whose record a preceding read has not found, was removed.
-    /// `known_revision` is the latest revision of that record that the caller has seen, or 0.
+    /// `known_revision` is the latest revision of that record that the caller has seen, or that of
+    /// [`RecordEvidence::Lost`], or 0.
     ///
     /// The proof is a delete after that revision in the same content, so it does not rely on the detection of
     /// a data loss.
@@ -127,7 +174,12 @@ impl Arbiter {
         let (Some(content), Some(fence)) = (store.find_content(), fence) else { return Ok(false) };
         let stored_since = match (split_revision(known_revision).1, marker) {
             (Revision(0), _) => content.get_loss_revision(),
-            (revision, _) if content.contains_revision(revision) => revision,
+            (revision, _)
+                if content.contains_revision(revision)
+                    && revision > content.get_loss_revision() =>
+            {
+                revision
+            }
             (_, Some(marker)) if marker.revision > content.get_loss_revision() => marker.revision,
             _ => return Ok(false),
         };
@@ -165,12 +217,15 @@ impl Arbiter {
                         break;
                     }
                 }
-                // A copy of an unverified record shows that the match still has a member.
-                Some(Versioned { value, revision })
-                    if !(record.supersedes_record(value)
-                        || (value == record && self.predates_data_loss(*revision))) =>
-                {
-                    break;
+                Some(Versioned { value, revision }) if !record.supersedes_record(value) => {
+                    if value.descriptor.id != *id
+                        || !value.is_unverified
+                        || !self.predates_data_loss(*revision)
+                    {
+                        break;
+                    }
+                    // The new revision shows that the match still has a replica.
+                    stored = self.compare_and_swap(name, *revision, value).await?;
                 }
                 Some(other) if split_revision(other.revision).0 != *arbiter_shard => {
                     self.delete_record::<MatchRecord>(name, Some(other.revision)).await?;
@@ -184,31 +239,28 @@ impl Arbiter {
         Ok(stored)
     }
 
-    /// Replaces the unverified record with `expected` by `record`, which is the decision of an operator.
-    /// Returns what is stored afterwards.
-    pub async fn resolve_unverified_record(
-        &self,
-        expected: Revision,
-        record: &MatchRecord,
-    ) -> Result<Option<Versioned<MatchRecord>>, ArbiterError> {
-        let stored = self.compare_and_swap(&record.descriptor.name, expected, record).await?;
-        self.write_marker(stored.as_ref().filter(|stored| stored.value == *record)).await?;
-        Ok(stored)
-    }
-
-    /// Lets claims replace the unverified record `stored` if a member has written it since the data loss, and
-    /// otherwise records that the match is lost. Returns what is stored afterwards.
+    /// Lets the unverified record `stored` continue in a new generation if a replica has offered it since the
+    /// data loss, and otherwise records that the match is lost. Returns what is stored afterwards.
     pub async fn accept_unverified_record(
         &self,
         mut stored: Versioned<MatchRecord>,
     ) -> Result<Option<MatchRecord>, ArbiterError> {
         while stored.value.is_unverified {
+            let record = &stored.value;
             let decision = match self.predates_data_loss(stored.revision) {
-                true => stored.value.create_loss(NO_MEMBER_REASON.into(), SystemTime::now().into()),
-                false => MatchRecord { is_unverified: false, ..stored.value },
+                true => record.create_loss(NO_MEMBER_REASON.into(), SystemTime::now().into()),
+                false => record.create_acceptance().ok_or_else(|| {
+                    ArbiterError::InvalidRequest(format!(
+                        "match {} is at epoch {}, which no generation follows",
+                        record.descriptor.name, record.epoch
+                    ))
+                })?,
             };
             self.require_complete_records()?;
-            match self.resolve_unverified_record(stored.revision, &decision).await? {
+            let name = &decision.descriptor.name;
+            let current = self.compare_and_swap(name, stored.revision, &decision).await?;
+            self.write_marker(current.as_ref().filter(|current| current.value == decision)).await?;
+            match current {
                 Some(current) => stored = current,
                 None => return Ok(None),
             }

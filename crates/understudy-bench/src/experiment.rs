@@ -14,7 +14,7 @@ use crate::load::Load;
 use crate::load::plan::{LoadOptions, MatchPlan};
 use crate::load::starter::MatchStarter;
 use crate::recording::{AffectedMatch, FailureKind, FaultRecord, MemberLoss};
-use crate::testbed::{DiskContent, Testbed};
+use crate::testbed::{DiskContent, Testbed, list_member_hosts};
 
 /// The time after a fault in which the operator API is left alone, so that polling does not
 /// lengthen the freeze.
@@ -22,15 +22,6 @@ const QUIET_PERIOD: Duration = Duration::from_millis(600);
 /// The freeze of a fault begins with the last update before it. The preceding window ends this much
 /// earlier, so that it does not contain that freeze.
 const WINDOW_SEPARATION: Duration = TICK_INTERVAL.saturating_mul(2);
-
-/// Returns the hosts of the members of a match, the primary first. An agent of release 0.2.0 reports
-/// only the first three.
-pub fn list_member_hosts(info: &MatchInfo) -> Vec<&String> {
-    match info.members.is_empty() {
-        true => [&info.primary, &info.backup, &info.spare].into_iter().flatten().collect(),
-        false => info.members.iter().collect(),
-    }
-}
 
 /// A testbed under load.
 pub struct Experiment<'a> {
@@ -40,6 +31,8 @@ pub struct Experiment<'a> {
     pub load: Load,
     /// The running matches when the cluster was last seen settled.
     pub matches: Vec<MatchInfo>,
+    /// Whether the wall clocks of the matches have once failed to catch up with that of the machine.
+    pub has_lagging_clocks: bool,
 }
 
 impl<'a> Experiment<'a> {
@@ -51,7 +44,7 @@ impl<'a> Experiment<'a> {
     ) -> Result<Self> {
         let load =
             Load::start_load(MatchStarter::connect_testbed(testbed)?, options, plans).await?;
-        let mut experiment = Self { testbed, load, matches: Vec::new() };
+        let mut experiment = Self { testbed, load, matches: Vec::new(), has_lagging_clocks: false };
         experiment.refresh_matches().await?;
         experiment.load.begin_measurement().await?;
         Ok(experiment)
@@ -63,7 +56,7 @@ impl<'a> Experiment<'a> {
         Ok(())
     }
 
-    /// Returns the matches that have their primary or their backup on one of `host_indexes`.
+    /// Returns the played matches that have a member on one of `host_indexes`.
     pub fn list_affected_matches(&self, host_indexes: &[usize]) -> Vec<AffectedMatch> {
         let hosts = self.testbed.list_hosts();
         let is_failed =
@@ -77,9 +70,8 @@ impl<'a> Experiment<'a> {
             };
             AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch), loss: Some(loss) }
         };
-        let matches = self.matches.iter();
-        let affected =
-            matches.filter(|info| info.primary.iter().chain(&info.backup).any(is_failed));
+        let matches = self.matches.iter().filter(|info| info.pool.is_none());
+        let affected = matches.filter(|info| list_member_hosts(info).into_iter().any(is_failed));
         affected.map(describe_match).collect()
     }
 
@@ -144,14 +136,18 @@ impl<'a> Experiment<'a> {
         Ok(())
     }
 
-    /// Waits until the cluster has settled after the latest fault, and closes its window.
+    /// Waits until all matches have their copies again after the latest fault, and closes its window.
     pub async fn await_recovery(&mut self) -> Result<()> {
         sleep(QUIET_PERIOD).await;
-        self.refresh_matches().await?;
+        let incomplete_count;
+        (self.matches, incomplete_count) = self.testbed.wait_until_complete().await?;
         let fault = self.get_fault()?;
         fault.ended_at = read_wall_time();
         let returned_at = fault.stopped_until.filter(|_| fault.kind == Some(FailureKind::Pause));
-        fault.restaging_time = Some(fault.ended_at - returned_at.unwrap_or(fault.started_at));
+        fault.restaging_time = Some(match incomplete_count {
+            0 => fault.ended_at - returned_at.unwrap_or(fault.started_at),
+            _ => Duration::MAX,
+        });
         self.load.collect_reports(&self.matches).await
     }
 

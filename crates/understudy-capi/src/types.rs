@@ -119,7 +119,8 @@ impl From<&DisconnectReason> for UnderstudyReason {
             CloseReason::TooSlow => Self::TooSlow,
             CloseReason::IdleTimeout => Self::IdleTimeout,
             CloseReason::ProtocolViolation => Self::ProtocolViolation,
-            CloseReason::UnknownSession => Self::UnknownSession,
+            // Only a relay has sessions that can be replaced.
+            CloseReason::UnknownSession | CloseReason::Replaced => Self::UnknownSession,
             CloseReason::TokenExpired => Self::TokenExpired,
             CloseReason::SessionLimit => Self::SessionLimit,
             CloseReason::MatchFull => Self::MatchFull,

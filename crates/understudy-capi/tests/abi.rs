@@ -29,6 +29,24 @@ fn header_matches_the_source() {
     );
 }
 
+#[test]
+fn enums_of_the_unity_package_match_the_source() {
+    fn list_variants(source: &str) -> Vec<&str> {
+        let lines = source.lines().filter_map(|line| line.trim().strip_suffix(','));
+        lines
+            .filter(|line| {
+                line.split_once(" = ").is_some_and(|(_, value)| value.parse::<u32>().is_ok())
+            })
+            .collect()
+    }
+    let expected = list_variants(include_str!("../src/types.rs"));
+    assert!(expected.contains(&"BufferFull = 1"));
+    assert_eq!(
+        list_variants(include_str!("../../../clients/unity/Runtime/MatchTypes.cs")),
+        expected
+    );
+}
+
 /// Returns a token whose only agent is `agent`, which never answers.
 fn create_token(agent: &UdpSocket) -> CString {
     let claims = TokenClaims { player_id: 1, expires_at: WallTime(0), session_limit: 1 };

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -23,6 +23,7 @@ use crate::control::{ControlRequest, MAX_CHUNK_PAYLOAD_BYTES, write_message};
 use crate::descriptors::send_descriptors;
 use crate::frames::{FrameError, FrameReader, FrameWriter};
 use crate::shared_memory::SharedMemory;
+use crate::step_mode::StepMode;
 
 /// The limit on records that the process has not read: half an hour of 2,000 inputs/s. Beyond it
 /// the channel fails.
@@ -37,6 +38,9 @@ const PIPE_READ_BYTES: usize = 4096;
 /// Enough reads to empty a pipe of the default capacity and to see its end. Whatever remains was
 /// written later, and so raises another readiness event.
 const MAX_PIPE_READ_COUNT: usize = 18;
+/// The pipe is read after this many requests for a notification, each of which adds at most one byte
+/// to it. A pipe holds at least 4,096.
+pub(crate) const MAX_UNREAD_NOTIFICATION_COUNT: u32 = 1024;
 /// The pages of both rings that this many records have not used are freed, because a stall fills
 /// pages that ordinary steps never need.
 pub(crate) const RELEASE_RECORD_COUNT: u64 = 512;
@@ -112,6 +116,8 @@ pub fn create_channel() -> io::Result<(AgentEnd, ProcessDescriptors)> {
         unanswered_count: 0,
         has_unflushed_records: false,
         record_count_since_release: 0,
+        unread_notification_count: 0,
+        is_known_open: false,
         diagnostics: VecDeque::new(),
         failure: None,
     };
@@ -132,6 +138,10 @@ pub struct StepEnd {
     unanswered_count: u64,
     has_unflushed_records: bool,
     record_count_since_release: u64,
+    /// An upper bound on the notifications in the pipe.
+    unread_notification_count: u32,
+    /// Whether the next poll that finds no output need not read the pipe.
+    is_known_open: bool,
     diagnostics: VecDeque<u8>,
     failure: Option<ChannelError>,
 }
@@ -197,13 +207,25 @@ impl StepEnd {
         self.notification.as_fd()
     }
 
+    /// Records an edge-triggered event without `EPOLLHUP`. The calls of [`Self::poll_output`] for that
+    /// event then usually make no syscall, and diagnostics may stay unread until the process dies.
+    pub fn record_open_event(&mut self) {
+        self.is_known_open = self.unread_notification_count < MAX_UNREAD_NOTIFICATION_COUNT;
+    }
+
+    /// Sets the mode of the steps that have not started yet.
+    pub fn set_step_mode(&mut self, mode: StepMode) {
+        // A record is published after this store, so its step sees the mode.
+        self.shared.memory.step_mode.store(mode.encode_bits(), Relaxed);
+    }
+
     /// Replaces the content of `buffer` with the next step output, and returns whether there was one.
     pub fn poll_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ChannelError> {
         self.latch_failure(|this| {
             if this.read_output(buffer)? {
                 return Ok(true);
             }
-            let is_closed = this.drain_notifications();
+            let is_closed = !std::mem::take(&mut this.is_known_open) && this.drain_notifications();
             this.publish_records()?;
             match this.read_output(buffer)? {
                 false if is_closed => Err(ChannelError::Closed),
@@ -240,6 +262,7 @@ impl StepEnd {
     fn publish_records(&mut self) -> Result<(), ChannelError> {
         let memory = &self.shared.memory;
         memory.is_agent_waiting.store(1, SeqCst);
+        self.unread_notification_count = self.unread_notification_count.saturating_add(1);
         if self.records.flush_frames(memory.get_record_ring())? {
             memory.wake_process();
         }
@@ -265,6 +288,7 @@ impl StepEnd {
 
     /// Empties the pipe, and returns whether the process has closed it.
     fn drain_notifications(&mut self) -> bool {
+        self.unread_notification_count = 0;
         let mut space = [MaybeUninit::uninit(); PIPE_READ_BYTES];
         for _ in 0..MAX_PIPE_READ_COUNT {
             match rustix::io::read(&self.notification, &mut space) {

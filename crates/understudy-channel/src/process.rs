@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
-use rustix::thread::futex;
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
@@ -17,6 +16,7 @@ use crate::content::ContentClient;
 use crate::descriptors::receive_message;
 use crate::frames::{FrameReader, FrameWriter};
 use crate::shared_memory::SharedMemory;
+use crate::step_mode::StepMode;
 
 /// The capacity that the record buffer keeps after a large record.
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
@@ -47,6 +47,8 @@ pub struct Urgency {
     /// Whether the step has done more than consume inputs. If not, the agent is not woken while
     /// further records are ready to run.
     pub has_effects: bool,
+    /// Whether the next step will probably take too long for a batch to wait for it.
+    pub is_long: bool,
     /// The agent is not woken if it has promised to read the output by this time anyway.
     pub deadline: GuestTime,
 }
@@ -108,8 +110,7 @@ impl ProcessChannel {
                 self.memory.is_process_sleeping.store(0, SeqCst);
                 return Ok(request);
             }
-            // EAGAIN and EINTR both call for another poll.
-            let _ = futex::wait(&self.memory.is_process_sleeping, futex::Flags::empty(), 1, None);
+            self.memory.wait_for_wake_up();
             self.memory.get_record_ring().prefetch_start();
             self.memory.get_output_ring().prefetch_start();
             self.prefetch_list.prefetch_lines();
@@ -129,7 +130,9 @@ impl ProcessChannel {
             return Ok(());
         }
         self.unannounced_output_count += 1;
-        if urgency.has_effects || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT {
+        let is_urgent =
+            urgency.has_effects && (urgency.is_long || !self.get_step_mode().is_batched);
+        if is_urgent || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT {
             self.notify_agent()?;
         }
         Ok(())
@@ -138,6 +141,11 @@ impl ProcessChannel {
     /// Returns whether the agent has sent a record after the latest one that was received.
     pub fn has_next_record(&self) -> bool {
         self.records.has_unread_bytes(self.memory.get_record_ring())
+    }
+
+    /// Returns the mode that the agent has set.
+    pub fn get_step_mode(&self) -> StepMode {
+        StepMode::from_bits(self.memory.step_mode.load(SeqCst))
     }
 
     /// Returns the addresses that are prefetched whenever the process wakes.
@@ -150,7 +158,7 @@ impl ProcessChannel {
         &self.control
     }
 
-    fn poll_request(&mut self, record: &mut Vec<u8>) -> io::Result<Option<Request>> {
+    pub(crate) fn poll_request(&mut self, record: &mut Vec<u8>) -> io::Result<Option<Request>> {
         if self.outputs.flush_frames(self.memory.get_output_ring()).map_err(io::Error::other)? {
             self.notify_agent()?;
         }

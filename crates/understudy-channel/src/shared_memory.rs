@@ -12,6 +12,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::thread::futex;
 use understudy_protocol::prefetch::{prefetch_line, prefetch_value};
 
+use crate::SYS_FUTEX_WAIT;
 use crate::control::PAGE_BYTES;
 
 /// Holds half a second of 2,000 inputs/s. Larger records and batches stream through.
@@ -52,6 +53,8 @@ pub(crate) struct SharedLayout {
     pub defers_effects: AtomicU32,
     /// Nonzero once the program must be aborted, because its match is over.
     pub is_abort_requested: AtomicU32,
+    /// The bits of a [`crate::StepMode`].
+    pub step_mode: AtomicU32,
     record_positions: RingPositions,
     output_positions: RingPositions,
     record_bytes: UnsafeCell<[u8; RECORD_RING_BYTES]>,
@@ -65,6 +68,28 @@ impl SharedLayout {
 
     pub fn get_output_ring(&self) -> Ring<'_> {
         Ring { positions: &self.output_positions, bytes: &self.output_bytes }
+    }
+
+    /// Sleeps while `is_process_sleeping` is 1. It may return earlier.
+    ///
+    /// A seccomp filter allows `futex_wait` by its number, so Linux need not run the filter, whose code
+    /// is cold. That of a container may refuse the syscall.
+    pub fn wait_for_wake_up(&self) {
+        const FUTEX2_SIZE_U32: usize = 2;
+        let word = &self.is_process_sleeping;
+        let (mask, no_timeout) = (u32::MAX as usize, ptr::null::<libc::timespec>());
+        // SAFETY: the only pointer that the kernel follows is `word`, which is mapped and aligned.
+        let result = unsafe {
+            libc::syscall(SYS_FUTEX_WAIT, word, 1_usize, mask, FUTEX2_SIZE_U32, no_timeout, 0_usize)
+        };
+        if result < 0
+            && !matches!(
+                io::Error::last_os_error().raw_os_error(),
+                Some(libc::EAGAIN | libc::EINTR)
+            )
+        {
+            let _ = futex::wait(word, futex::Flags::empty(), 1, None);
+        }
     }
 
     /// Wakes the process if it sleeps. The caller has published its work with `SeqCst` ordering.

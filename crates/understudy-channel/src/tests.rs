@@ -10,7 +10,11 @@ use understudy_protocol::ids::ContentHash;
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::time::GuestTime;
 
-use crate::agent::{AgentEnd, ChannelError, RELEASE_RECORD_COUNT, StepEnd, create_channel};
+use crate::StepMode;
+use crate::agent::{
+    AgentEnd, ChannelError, MAX_UNREAD_NOTIFICATION_COUNT, RELEASE_RECORD_COUNT, StepEnd,
+    create_channel,
+};
 use crate::content::ContentClient;
 use crate::content::StoredContent;
 use crate::descriptors::receive_message;
@@ -18,7 +22,7 @@ use crate::frames::{FrameReader, FrameWriter};
 use crate::process::{ProcessChannel, Request, Urgency};
 use crate::shared_memory::SharedMemory;
 
-const URGENT: Urgency = Urgency { has_effects: true, deadline: GuestTime(0) };
+const URGENT: Urgency = Urgency { has_effects: true, is_long: false, deadline: GuestTime(0) };
 
 fn connect_ends() -> (AgentEnd, ProcessChannel, ContentClient) {
     let (agent, descriptors) = create_channel().unwrap();
@@ -96,6 +100,9 @@ fn echoes_records_of_every_size_without_losing_a_wake_up() {
             epoll::wait(&poller, rustix::buffer::spare_capacity(&mut events), Some(&timeout))
                 .unwrap();
             assert_eq!(events.len(), 1, "round {round}: no event within the timeout");
+            if round % 1_000 > 100 {
+                steps.record_open_event();
+            }
             outputs.extend(poll_outputs(&mut steps).unwrap());
         }
         assert!(outputs == records, "round {round}");
@@ -138,6 +145,50 @@ fn outputs_that_are_not_urgent_share_one_notification() {
     assert_eq!(poll_outputs(&mut steps).unwrap().len(), 3);
 }
 
+fn count_notifications(steps: &StepEnd) -> u64 {
+    rustix::io::ioctl_fionread(steps.get_event_descriptor()).unwrap()
+}
+
+#[test]
+fn a_batch_is_announced_after_its_last_record_or_a_long_step() {
+    let (AgentEnd { mut steps, .. }, mut process, _) = connect_ends();
+    let mode = StepMode { is_batched: true, is_unmeasured: true };
+    steps.set_step_mode(mode);
+    (0..4).for_each(|_| steps.submit_record(b"record"));
+    steps.flush_records().unwrap();
+    for is_long in [false, false, true] {
+        process.receive_request(&mut Vec::new()).unwrap();
+        assert_eq!(process.get_step_mode(), mode);
+        process.send_output(&[b"output"], Urgency { is_long, ..URGENT }).unwrap();
+        assert_eq!(count_notifications(&steps), u64::from(is_long));
+    }
+    assert_eq!(poll_outputs(&mut steps).unwrap().len(), 3);
+
+    process.receive_request(&mut Vec::new()).unwrap();
+    process.send_output(&[b"output"], URGENT).unwrap();
+    assert_eq!(count_notifications(&steps), 0);
+    assert_eq!(process.poll_request(&mut Vec::new()).unwrap(), None);
+    assert_eq!(count_notifications(&steps), 1);
+}
+
+#[test]
+fn open_events_leave_a_bounded_number_of_notifications_unread() {
+    let (AgentEnd { mut steps, .. }, mut process, _) = connect_ends();
+    let mut run_step = |_| {
+        steps.submit_record(b"record");
+        steps.flush_records().unwrap();
+        process.receive_request(&mut Vec::new()).unwrap();
+        process.send_output(&[b"output"], URGENT).unwrap();
+        steps.record_open_event();
+        assert_eq!(poll_outputs(&mut steps).unwrap().len(), 1);
+        count_notifications(&steps) as u32
+    };
+    let max_count = (0..3 * MAX_UNREAD_NOTIFICATION_COUNT).map(&mut run_step).max().unwrap();
+    assert!((100..=MAX_UNREAD_NOTIFICATION_COUNT).contains(&max_count), "{max_count}");
+    drop(process);
+    assert_eq!(poll_outputs(&mut steps), Err(ChannelError::Closed));
+}
+
 #[test]
 fn omits_the_notification_only_for_an_output_that_can_wait_until_the_horizon() {
     let cases = [
@@ -149,7 +200,7 @@ fn omits_the_notification_only_for_an_output_that_can_wait_until_the_horizon() {
         (99, true, true, false, 1),
     ];
     for (deadline, has_effects, includes_effects, is_deferral_over, expected_count) in cases {
-        let urgency = Urgency { has_effects, deadline: GuestTime(deadline) };
+        let urgency = Urgency { has_effects, deadline: GuestTime(deadline), ..URGENT };
         let (AgentEnd { mut steps, mut control, .. }, mut process, _) = connect_ends();
         let mut buffer = Vec::new();
         steps.submit_record(b"record");

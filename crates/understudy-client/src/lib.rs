@@ -10,6 +10,7 @@ mod connection;
 
 pub use understudy_protocol::player::message::InputDeadline;
 pub use understudy_protocol::player::packet::PacketBuffer;
+pub use understudy_protocol::player::source::SourceId;
 pub use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, Route};
 pub use understudy_protocol::program::{ExitStatus, Port, Transport};
 pub use understudy_protocol::token::{ConnectToken, TokenError};

@@ -90,6 +90,7 @@ impl Match {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            copy_count: None,
             destinations: Vec::new(),
         };
         let route = Route {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use understudy_core::placement::cells::assign_cells;
-use understudy_core::placement::planner::choose_member_hosts;
+use understudy_core::placement::planner::choose_next_host;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, MAX_MEMBER_COUNT};
 
@@ -40,7 +40,10 @@ fn create_host(index: usize) -> HostIdentity {
 }
 
 fn choose_set(primary: &HostIdentity, hosts: &[&HostIdentity]) -> MemberSet {
-    let members = choose_member_hosts(primary, hosts, MAX_MEMBER_COUNT);
+    let mut members = vec![primary];
+    for _ in 1..MAX_MEMBER_COUNT {
+        members.extend(choose_next_host(hosts, &members));
+    }
     members.iter().map(|host| host.agent.0 as usize).collect()
 }
 

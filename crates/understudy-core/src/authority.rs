@@ -3,7 +3,7 @@
 use understudy_protocol::ids::{Epoch, Step};
 use understudy_protocol::time::HostTime;
 
-/// Proof that the backup has produced the same outputs as the primary up to a step.
+/// Proof that a commit quorum holds the log up to a step, and that a follower has reproduced its outputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CommittedStep(pub(crate) Step);
 
@@ -30,7 +30,7 @@ impl SendLease {
 
 #[cfg(feature = "benchmark")]
 impl CommittedStep {
-    /// Returns a proof for `step` that no backup has given.
+    /// Returns a proof for `step` that no follower has given.
     pub fn create_unchecked(step: Step) -> Self {
         Self(step)
     }
@@ -38,7 +38,7 @@ impl CommittedStep {
 
 #[cfg(feature = "benchmark")]
 impl SendLease {
-    /// Returns a lease for `epoch` that no backup has granted, and that never expires.
+    /// Returns a lease for `epoch` that no follower has granted, and that never expires.
     pub fn create_unchecked(epoch: Epoch) -> Self {
         Self { epoch, expires_at: HostTime(u64::MAX) }
     }

@@ -91,13 +91,6 @@ impl MatchClock {
         }
     }
 
-    /// Sets the clocks back, if necessary, so that they had not passed `time` at `reached_at`.
-    pub fn rewind_to_time(&mut self, reached_at: HostTime, time: GuestTime) {
-        if time >= self.latest.time && self.get_due_time(time) < reached_at {
-            (self.anchor, self.anchor_time) = (reached_at, time);
-        }
-    }
-
     /// Returns the host time from which the clocks stand still.
     pub fn get_stop_time(&self) -> HostTime {
         self.stops_at
@@ -141,7 +134,7 @@ impl MatchClock {
         self.computation_lag_nanoseconds.div_ceil(1_000_000).try_into().unwrap_or(u16::MAX)
     }
 
-    /// Adopts that lag from the leader, so that a takeover continues to make it up.
+    /// Adopts that lag from the primary, so that a takeover continues to make it up.
     pub fn set_computation_lag_milliseconds(&mut self, milliseconds: u16) {
         self.computation_lag_nanoseconds = u64::from(milliseconds) * 1_000_000;
     }
@@ -255,20 +248,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "ZC5: the wall clock lags")]
-    fn slow_ticks_that_take_most_of_the_time_leave_a_bounded_lag_in_the_wall_clock() {
-        let mut clock = MatchClock::new(HostTime(0), WALL_START);
-        let (mut elapsed, mut timer) = (Duration::ZERO, INITIAL_TIME);
-        for tick_index in 0..600 {
-            let cpu_time = Duration::from_millis(if tick_index % 10 == 0 { 600 } else { 0 });
-            clock.record_computation(cpu_time.as_nanos() as u64);
-            (elapsed, timer) = (elapsed + cpu_time + TICK, timer + TICK);
-            let lag = WALL_START + elapsed - sample_at(&mut clock, elapsed, timer).wall_time;
-            assert!(lag < Duration::from_secs(2), "ZC5: the wall clock lags by {lag:?}");
-        }
-    }
-
-    #[test]
     fn adopts_an_idle_time_that_exceeds_the_uptime_of_the_host() {
         let (idle_time, now) = (Duration::from_secs(1_000), HostTime(5));
         let mut clock = MatchClock::new(now, WALL_START);
@@ -300,5 +279,23 @@ mod tests {
         let mut clock = MatchClock::new(HostTime(0), WALL_START);
         let header = clock.sample_header(HostTime(5), WallTime(0), Some(GuestTime(0)));
         assert_eq!((header.time, header.wall_time), (INITIAL_TIME, WALL_START));
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "ZC5: the wall clock lags")]
+        fn slow_ticks_that_take_most_of_the_time_leave_a_bounded_lag_in_the_wall_clock() {
+            let mut clock = MatchClock::new(HostTime(0), WALL_START);
+            let (mut elapsed, mut timer) = (Duration::ZERO, INITIAL_TIME);
+            for tick_index in 0..600 {
+                let cpu_time = Duration::from_millis(if tick_index % 10 == 0 { 600 } else { 0 });
+                clock.record_computation(cpu_time.as_nanos() as u64);
+                (elapsed, timer) = (elapsed + cpu_time + TICK, timer + TICK);
+                let lag = WALL_START + elapsed - sample_at(&mut clock, elapsed, timer).wall_time;
+                assert!(lag < Duration::from_secs(2), "ZC5: the wall clock lags by {lag:?}");
+            }
+        }
     }
 }

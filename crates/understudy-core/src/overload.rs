@@ -57,6 +57,8 @@ struct Window {
     started_at: HostTime,
     start_time: GuestTime,
     times: StepTimes,
+    /// The part of the total that background jobs have used, which would otherwise be idle time.
+    background_time: Duration,
 }
 
 /// The load of one match since the end of its start-up.
@@ -105,7 +107,12 @@ impl OverloadMonitor {
             started_at,
             start_time: header.time,
             times: StepTimes::default(),
+            background_time: Duration::ZERO,
         });
+        if status.measurement.is_background {
+            let cpu_time = Duration::from_nanos(status.measurement.cpu_nanoseconds);
+            window.background_time = window.background_time.saturating_add(cpu_time);
+        }
         window.times.record_step(status);
         self.times.record_step(status);
         ended_window.is_some_and(|window| self.evaluate_window(&window, started_at, header.time))
@@ -131,7 +138,8 @@ impl OverloadMonitor {
             true => self.lagging_window_count.saturating_add(1),
             false => 0,
         };
-        let cause = if cpu_percent >= SATURATED_CPU_PERCENT {
+        let tick_time = window.times.total.saturating_sub(window.background_time);
+        let cause = if get_percent(tick_time, duration) >= SATURATED_CPU_PERCENT {
             OverloadCause::Saturation
         } else if window.times.longest >= LONG_STEP {
             OverloadCause::LongStep

@@ -9,14 +9,11 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
-use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use understudy_arbiter::Arbiter;
-use understudy_network::accept::EvictingListener;
+use understudy_network::http::{OPENMETRICS_CONTENT_TYPE, serve_router};
 use understudy_network::link::{Link, LinkError, LinkListener, TlsIdentity};
 use understudy_operator::credentials::LinkCredentials;
 use understudy_operator::daemon::{TerminationSignals, notify_readiness, raise_descriptor_limit};
@@ -27,11 +24,6 @@ use understudy_protocol::token::generate_random_bytes;
 
 use crate::resources::Resources;
 use crate::session::{Phase, join_match};
-
-const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-/// The bound on connections to `metrics_address`. The oldest is closed on overflow.
-const MAX_METRICS_CONNECTION_COUNT: usize = 64;
 
 /// The registration survives two missed renewals.
 const REGISTRATION_TIME_TO_LIVE: Duration = Duration::from_secs(10);
@@ -157,18 +149,7 @@ async fn serve_metrics(
     };
     let router =
         Router::new().route("/metrics", get(get_metrics)).route("/readyz", get(check_readiness));
-    let mut listener = EvictingListener::new(listener, MAX_METRICS_CONNECTION_COUNT);
-    loop {
-        let (stream, _, slot) = listener.accept_connection().await;
-        let connection = http1::Builder::new()
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
-        tokio::spawn(async move {
-            tokio::select! {
-                _ = connection => {}
-                () = slot.wait_for_eviction() => {}
-            }
-        });
-    }
+    serve_router(listener, router).await;
 }
 
 /// Only a holder of a certificate of the cluster completes the handshake of a link.

@@ -1,14 +1,21 @@
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Like background_job.c, with a thread that searches paths and runs streams. Usage: BackgroundJob ROUNDS */
+/** Like background_job.c, with a thread that searches paths and runs streams. Usage: BackgroundJob ROUNDS PORT */
 public class BackgroundJob {
-  private static volatile long jobNanoseconds;
+  private static volatile int finishedCount, result;
 
   record Cell(int x, int y) {}
 
@@ -33,21 +40,26 @@ public class BackgroundJob {
   }
 
   static void runJob(int roundCount) {
-    long start = System.nanoTime();
-    System.out.println(IntStream.range(0, roundCount).map(BackgroundJob::findPathCost).sum());
-    jobNanoseconds = System.nanoTime() - start + 1;
+    result = IntStream.range(0, roundCount).map(BackgroundJob::findPathCost).sum();
+    finishedCount++;
   }
 
-  public static void main(String[] arguments) {
-    new Thread(() -> runJob(Integer.parseInt(arguments[0]))).start();
-    long tickTime = System.nanoTime(), previousTime = tickTime, longestGap = 0;
-    while (jobNanoseconds == 0) {
+  public static void main(String[] arguments) throws IOException {
+    var channel = DatagramChannel.open();
+    channel.bind(new InetSocketAddress("127.0.0.1", Integer.parseInt(arguments[1])));
+    channel.configureBlocking(false);
+    ExecutorService worker = Executors.newSingleThreadExecutor();
+    Runnable job = () -> runJob(Integer.parseInt(arguments[0]));
+    SocketAddress player = null;
+    for (long tickTime = System.nanoTime(); ; ) {
       tickTime += 1_000_000_000 / 30;
       LockSupport.parkNanos(tickTime - System.nanoTime());
-      long now = System.nanoTime();
-      longestGap = Math.max(longestGap, now - previousTime);
-      previousTime = now;
+      var input = ByteBuffer.allocate(64);
+      SocketAddress sender = channel.receive(input);
+      player = sender == null ? player : sender;
+      worker.execute(input.flip().equals(ByteBuffer.wrap("job".getBytes())) ? job : () -> {});
+      var update = ByteBuffer.wrap((finishedCount + " " + result).getBytes());
+      if (player != null) channel.send(update, player);
     }
-    System.err.print(jobNanoseconds / 1000 + " " + longestGap / 1000);
   }
 }

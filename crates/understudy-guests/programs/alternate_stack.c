@@ -1,6 +1,8 @@
 // Handlers nest on the alternate stack, which also catches the overflow of a thread's stack.
 #include "check.h"
+#include <cpuid.h>
 #include <setjmp.h>
+#include <sys/auxv.h>
 
 static __thread char *stack_memory;
 static __thread sigjmp_buf recovery;
@@ -26,6 +28,9 @@ static void *overflow_stack(void *) {
 }
 
 int main(void) {
+    unsigned components, xsave_bytes, max_xsave_bytes, high_components;
+    __cpuid_count(0xd, 0, components, xsave_bytes, max_xsave_bytes, high_components);
+    CHECK(getauxval(AT_MINSIGSTKSZ) > xsave_bytes);
     install_handler(SIGUSR1, handle_signal, SA_ONSTACK);
     install_handler(SIGUSR2, handle_signal, SA_ONSTACK);
     install_handler(SIGSEGV, handle_signal, SA_ONSTACK);

@@ -1,24 +1,24 @@
-// A loop of 30 Hz beside a thread that runs a job ROUNDS times. It prints the result of the job, and to standard
-// error the microseconds of the job and of the longest gap between ticks.
+// A UDP server of 30 Hz with a worker thread, which looks for a job every 10 ms. Any datagram makes its sender the
+// player, and "job" starts a job of ROUNDS rounds. Each tick sends the number of finished jobs and the latest result.
 //
-//   background_job sort|sum|copy ROUNDS
+//   background_job sort|sum|copy|read|random|map ROUNDS PORT
 #include "check.h"
 
+#include <netinet/in.h>
 #include <stdatomic.h>
-#include <sys/mman.h>
+#include <sys/random.h>
 
-static bool is_sorting;
+static const char *job_kind;
 static long round_count;
 static uint32_t values[20000];
-static _Atomic int64_t job_nanoseconds;
+static _Atomic long requested_count, finished_count, result;
 
 static int compare_values(const void *left, const void *right) {
     uint32_t first = *(const uint32_t *)left, second = *(const uint32_t *)right;
     return (first > second) - (first < second);
 }
 
-static void *run_job(void *) {
-    int64_t start = read_clock(CLOCK_MONOTONIC);
+static long run_compute_job(bool is_sorting) {
     uint32_t state = 1;
     for (long round = 0; round < round_count; round++) {
         for (size_t index = 0; index < COUNT_ELEMENTS(values); index++)
@@ -26,20 +26,17 @@ static void *run_job(void *) {
         if (is_sorting) qsort(values, COUNT_ELEMENTS(values), sizeof *values, compare_values);
         state += hash_bytes(values, sizeof values);
     }
-    PRINT_PORTABLE(state);
-    job_nanoseconds = read_clock(CLOCK_MONOTONIC) - start + 1;
-    return NULL;
+    return state;
 }
 
 // Spends its time in long `rep` instructions. Each round also fills a page of code, so that they fault in a
 // replica which has translated it.
-static void *run_copy_job(void *) {
+static long run_copy_job(void) {
     enum { BUFFER_BYTES = 16 << 20 };
     uint8_t *source = mmap(NULL, 2 * BUFFER_BYTES, PROT_READ | PROT_WRITE | PROT_EXEC,
                            MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     CHECK(source != MAP_FAILED);
     uint8_t *target = source + BUFFER_BYTES, *code = target + BUFFER_BYTES / 2;
-    int64_t start = read_clock(CLOCK_MONOTONIC);
     uint64_t sum = 0;
     for (long round = 0; round < round_count; round++) {
         uint8_t *from = source, *to = source;
@@ -52,22 +49,61 @@ static void *run_copy_job(void *) {
         *code = 0xc3; // ret
         ((void (*)(void))code)();
     }
-    PRINT_PORTABLE(sum);
-    job_nanoseconds = read_clock(CLOCK_MONOTONIC) - start + 1;
+    CHECK(munmap(source, 2 * BUFFER_BYTES) == 0);
+    return sum >> 1;
+}
+
+// Spends its time in syscalls, with few branches between them.
+static long run_syscall_job(void) {
+    enum { BUFFER_BYTES = 1 << 20 };
+    static char buffer[BUFFER_BYTES];
+    int descriptor = open("/dev/urandom", O_RDONLY);
+    for (long round = 0; round < round_count; round++) {
+        if (strcmp(job_kind, "read") == 0) {
+            CHECK(read(descriptor, buffer, BUFFER_BYTES) == BUFFER_BYTES);
+        } else if (strcmp(job_kind, "random") == 0) {
+            CHECK(getrandom(buffer, BUFFER_BYTES, 0) == BUFFER_BYTES);
+        } else {
+            char *pages = map_pages(BUFFER_BYTES / PAGE_BYTES, PROT_READ | PROT_WRITE);
+            for (size_t offset = 0; offset < BUFFER_BYTES; offset += PAGE_BYTES) pages[offset] = 1;
+            CHECK(munmap(pages, BUFFER_BYTES) == 0);
+        }
+    }
+    CHECK(close(descriptor) == 0);
+    return round_count;
+}
+
+static long run_job(void) {
+    bool is_sorting = strcmp(job_kind, "sort") == 0;
+    if (is_sorting || strcmp(job_kind, "sum") == 0) return run_compute_job(is_sorting);
+    return strcmp(job_kind, "copy") == 0 ? run_copy_job() : run_syscall_job();
+}
+
+static void *run_worker(void *) {
+    for (;; usleep(10000)) {
+        if (finished_count == requested_count) continue;
+        result = run_job();
+        finished_count++;
+    }
     return NULL;
 }
 
 int main(int, char **arguments) {
-    is_sorting = strcmp(arguments[1], "sort") == 0;
+    job_kind = arguments[1];
     round_count = atol(arguments[2]);
-    int64_t tick_time = read_clock(CLOCK_MONOTONIC), previous_time = tick_time, longest_gap = 0;
-    start_thread(strcmp(arguments[1], "copy") == 0 ? run_copy_job : run_job, NULL);
-    while (job_nanoseconds == 0) {
+    int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+    struct sockaddr_in address = {AF_INET, htons(atoi(arguments[3])), {htonl(INADDR_LOOPBACK)}, {0}}, player = {0};
+    CHECK(bind(descriptor, (struct sockaddr *)&address, sizeof address) == 0);
+    start_thread(run_worker, NULL);
+    for (int64_t tick_time = read_clock(CLOCK_MONOTONIC);;) {
         struct timespec deadline = convert_nanoseconds(tick_time += 1000 * MILLISECOND / 30);
         CHECK(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL) == 0);
-        int64_t now = read_clock(CLOCK_MONOTONIC);
-        if (now - previous_time > longest_gap) longest_gap = now - previous_time;
-        previous_time = now;
+        char text[64];
+        socklen_t address_bytes = sizeof player;
+        for (ssize_t length; (length = recvfrom(descriptor, text, sizeof text, 0, (struct sockaddr *)&player, &address_bytes)) >= 0;)
+            requested_count += length == 3 && memcmp(text, "job", 3) == 0;
+        long job_count = finished_count;
+        int length = sprintf(text, "%ld %ld", job_count, result);
+        if (player.sin_port) sendto(descriptor, text, length, 0, (struct sockaddr *)&player, sizeof player);
     }
-    dprintf(2, "%" PRId64 " %" PRId64, job_nanoseconds / 1000, longest_gap / 1000);
 }

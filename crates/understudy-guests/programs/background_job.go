@@ -1,12 +1,14 @@
-// Like background_job.c, with a goroutine that encodes, decodes and sorts entities. Usage: background_job ROUNDS
+// Like background_job.c, with a goroutine that encodes, decodes and sorts entities. Usage: background_job ROUNDS PORT
 package main
 
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"sort"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,8 +17,8 @@ type Entity struct {
 	X, Y int
 }
 
-func runJob(roundCount int, jobTimes chan time.Duration) {
-	start, total := time.Now(), 0
+func runJob(roundCount int) int {
+	total := 0
 	for round := 0; round < roundCount; round++ {
 		var entities []Entity
 		for index := 0; index < 5000; index++ {
@@ -29,22 +31,37 @@ func runJob(roundCount int, jobTimes chan time.Duration) {
 		sort.Slice(entities, func(first, second int) bool { return entities[first].Name < entities[second].Name })
 		total += entities[77].Y
 	}
-	fmt.Println(total)
-	jobTimes <- time.Since(start)
+	return total
 }
 
 func main() {
 	roundCount, _ := strconv.Atoi(os.Args[1])
-	jobTimes, ticker := make(chan time.Duration, 1), time.NewTicker(time.Second/30)
-	previousTime, longestGap := time.Now(), time.Duration(0)
-	go runJob(roundCount, jobTimes)
-	for len(jobTimes) == 0 {
-		<-ticker.C
-		now := time.Now()
-		if now.Sub(previousTime) > longestGap {
-			longestGap = now.Sub(previousTime)
-		}
-		previousTime = now
+	port, _ := strconv.Atoi(os.Args[2])
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
+	if err != nil {
+		panic(err)
 	}
-	fmt.Fprint(os.Stderr, (<-jobTimes).Microseconds(), longestGap.Microseconds())
+	var player atomic.Pointer[net.UDPAddr]
+	var finishedCount, result atomic.Int64
+	go func() {
+		buffer := make([]byte, 64)
+		for {
+			length, address, err := socket.ReadFromUDP(buffer)
+			if err != nil {
+				continue
+			}
+			player.Store(address)
+			if string(buffer[:length]) == "job" {
+				go func() {
+					result.Store(int64(runJob(roundCount)))
+					finishedCount.Add(1)
+				}()
+			}
+		}
+	}()
+	for range time.Tick(time.Second / 30) {
+		if address := player.Load(); address != nil {
+			socket.WriteToUDP([]byte(fmt.Sprint(finishedCount.Load(), result.Load())), address)
+		}
+	}
 }

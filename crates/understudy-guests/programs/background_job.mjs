@@ -1,5 +1,5 @@
-// Like background_job.c, with a worker that searches paths and parses JSON. Usage: background_job.mjs ROUNDS
-import { writeSync } from "node:fs";
+// Like background_job.c, with a worker that searches paths and parses JSON. Usage: background_job.mjs ROUNDS PORT
+import { createSocket } from "node:dgram";
 import { performance } from "node:perf_hooks";
 import process from "node:process";
 import { setTimeout } from "node:timers/promises";
@@ -20,22 +20,26 @@ function findPathCost(seed) {
 }
 
 if (isMainThread) {
-  let jobMilliseconds = -1, longestGap = 0;
+  const player = { port: 0, address: "" };
+  let finishedCount = 0, result = 0;
   const worker = new Worker(new URL(import.meta.url), { workerData: Number(process.argv[2]) });
-  worker.on("message", (milliseconds) => { jobMilliseconds = milliseconds; });
-  let tickTime = performance.now(), previousTime = tickTime;
-  while (jobMilliseconds < 0) {
+  worker.on("message", (total) => { finishedCount++; result = total; });
+  const socket = createSocket("udp4").on("message", (text, address) => {
+    Object.assign(player, address);
+    if (String(text) === "job") worker.postMessage(true);
+  });
+  socket.bind(Number(process.argv[3]), "127.0.0.1");
+  for (let tickTime = performance.now(); ;) {
     tickTime += 1000 / 30;
     await setTimeout(Math.max(1, tickTime - performance.now()));
-    const now = performance.now();
-    longestGap = Math.max(longestGap, now - previousTime);
-    previousTime = now;
+    if (player.port) socket.send(`${finishedCount} ${result}`, player.port, player.address);
+    worker.postMessage(false);
   }
-  writeSync(2, `${Math.round(jobMilliseconds * 1000)} ${Math.round(longestGap * 1000)}`);
 } else {
-  const start = performance.now();
-  let total = 0;
-  for (let round = 0; round < workerData; round++) total += findPathCost(round);
-  writeSync(1, `${total}\n`);
-  parentPort.postMessage(performance.now() - start);
+  parentPort.on("message", (hasJob) => {
+    if (!hasJob) return;
+    let total = 0;
+    for (let round = 0; round < workerData; round++) total += findPathCost(round);
+    parentPort.postMessage(total);
+  });
 }

@@ -1,5 +1,7 @@
-"""Like background_job.c, with a job that moves entities between cells. Usage: background_job.py ROUNDS"""
+"""Like background_job.c, with a job that moves entities between cells. Usage: background_job.py ROUNDS PORT"""
 
+import contextlib
+import socket
 import sys
 import threading
 import time
@@ -13,8 +15,7 @@ class Entity:
         self.x, self.y = (self.x + self.dx) % 500, (self.y + self.dy) % 500
 
 
-def run_job(job_seconds: list[float]) -> None:
-    start = time.monotonic()
+def run_job() -> int:
     entities = [Entity(index) for index in range(2000)]
     cell_count = 0
     for _ in range(int(sys.argv[1])):
@@ -23,21 +24,30 @@ def run_job(job_seconds: list[float]) -> None:
             entity.update_position()
             cells.setdefault((int(entity.x) // 16, int(entity.y) // 16), []).append(entity)
         cell_count += len(cells)
-    print(cell_count)
-    job_seconds.append(time.monotonic() - start)
+    return cell_count
+
+
+def run_worker(requests: threading.Semaphore, results: list[int]) -> None:
+    while True:
+        if requests.acquire(timeout=0.01):
+            results.append(run_job())
 
 
 def main() -> None:
-    job_seconds: list[float] = []
-    longest_gap = 0.0
-    tick_time = previous_time = time.monotonic()
-    threading.Thread(target=run_job, args=[job_seconds]).start()
-    while not job_seconds:
+    server = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    server.bind(("127.0.0.1", int(sys.argv[2])))
+    requests, results, player = threading.Semaphore(0), [0], None
+    threading.Thread(target=run_worker, args=[requests, results]).start()
+    tick_time = time.monotonic()
+    while True:
         tick_time += 1 / 30
         time.sleep(max(0, tick_time - time.monotonic()))
-        now = time.monotonic()
-        longest_gap, previous_time = max(longest_gap, now - previous_time), now
-    print(int(job_seconds[0] * 1e6), int(longest_gap * 1e6), file=sys.stderr)
+        with contextlib.suppress(BlockingIOError):
+            text, player = server.recvfrom(64)
+            if text == b"job":
+                requests.release()
+        if player:
+            server.sendto(b"%d %d" % (len(results) - 1, results[-1]), player)
 
 
 main()

@@ -92,8 +92,11 @@ static void *run_command(void *argument) {
     } else if (strcmp(command, "background\n") == 0) {
         report_races(connection);
     } else if (strcmp(command, "count\n") == 0 || strcmp(command, "native count\n") == 0) {
-        // After that many short runs, a thread gets no time slices.
-        for (int index = 0; command[0] == 'n' && index < 210; index++) usleep(50000);
+        // After that many short ticks, a thread gets no time slices. Each sends a leading zero of the count.
+        for (int index = 0; command[0] == 'n' && index < 210; index++) {
+            usleep(50000);
+            dprintf(connection, "0");
+        }
         pthread_t thread = start_thread(set_flag, NULL);
         dprintf(connection, "%ld\n", count_until_flag());
         join_thread(thread);

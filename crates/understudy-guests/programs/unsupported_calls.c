@@ -10,7 +10,6 @@ int main(void) {
         CHECK_ERRNO(syscall(SYS_perf_event_open, NULL, 0, -1, -1, 0), ENOSYS);
         CHECK_ERRNO(shmget(IPC_PRIVATE, PAGE_BYTES, 0600), ENOSYS);
         CHECK_ERRNO(syscall(1000), ENOSYS);
-        CHECK_ERRNO(fork(), ENOSYS);
         int file = memfd_create("code", 0);
         CHECK(ftruncate(file, PAGE_BYTES) == 0 && mmap(NULL, PAGE_BYTES, PROT_EXEC, MAP_SHARED, file, 0) != MAP_FAILED);
         CHECK_ERRNO(mmap(NULL, PAGE_BYTES, PROT_WRITE, MAP_SHARED, file, 0), ENODEV);

@@ -11,6 +11,7 @@ static sigjmp_buf recovery_point;
 static greg_t fault_registers[NGREG];
 static volatile uint64_t background_count;
 __attribute__((used)) static const uint64_t read_only_value = 5;
+__attribute__((used, aligned(PAGE_BYTES))) static char unreadable_page[PAGE_BYTES];
 
 static int call_code(const void *code) { return ((int (*)(void))code)(); }
 
@@ -51,6 +52,12 @@ static void check_faults(void) {
     install_handler(SIGFPE, record_fault, SA_ONSTACK);
     CHECK_FAULT("", "addq $1, read_only_value(%%rip)");
     CHECK_FAULT("", "lock xadd %%rsi, read_only_value(%%rip)");
+    CHECK(mprotect(unreadable_page, PAGE_BYTES, PROT_NONE) == 0);
+    CHECK_FAULT("", "mov unreadable_page(%%rip), %%rsi");
+    CHECK_FAULT("", "mov unreadable_page(%%rip), %%r11d");
+    // The jump is counted before the comparison, or before an earlier instruction.
+    CHECK_FAULT("jmp 2f; 2: sete %%al", "cmp (%%r11), %%rax; jne 1b");
+    CHECK_FAULT("", "mov (%%r11), %%rcx; jne 1b");
     CHECK_FAULT("", "jmp *(%%r11)");
     CHECK_FAULT("", "call *8(%%rcx, %%r11, 2)");
     CHECK_FAULT("", "div %%rax");
@@ -68,6 +75,11 @@ static void check_branches(void) {
     __asm__ volatile("xor %%eax, %%eax; mov $3000000, %%ecx; 1: cmc; jnc 2f; inc %%rax; 2: dec %%ecx; jnz 1b"
                      : "=a"(count)::"rcx");
     CHECK(count == 1500000);
+    // It also lives across the count of a jump that precedes `inc`, which overwrites only the other flags.
+    __asm__ volatile("xor %%eax, %%eax; mov $-3000000, %%rcx; 1: cmc; setc %%dl; movzx %%dl, %%edx;"
+                     "lea (%%rax, %%rdx), %%rax; inc %%rcx; mov %%rax, %1; jnz 1b"
+                     : "=a"(count), "=m"(below_stack)::"rcx", "rdx");
+    CHECK(count == 1500000 && below_stack == count);
     // A return pops its arguments, and leaves its address below the stack pointer.
     __asm__ volatile("sub $128, %%rsp; push %%rax; call 2f; 1: mov -16(%%rsp), %0; lea 1b(%%rip), %1; jmp 3f;"
                      "2: ret $8; 3: add $128, %%rsp"
@@ -77,6 +89,77 @@ static void check_branches(void) {
     __asm__ volatile("sub $128, %%rsp; mov %0, %%rcx; 1: cmp %0, %%rcx; jne 2f; lea 1b(%%rip), %%rax; push %%rax;"
                      "ret; 2: add $128, %%rsp" ::"m"(background_count)
                      : "rax", "rcx");
+}
+
+__attribute__((noinline)) static uint64_t sum_recursively(uint64_t depth) {
+    volatile uint64_t sum = depth == 0 ? 0 : sum_recursively(depth - 1);
+    return sum + depth;
+}
+
+// Checks that `call` and the `ret` after `callee` change no register or flag. The third round is fully linked.
+#define CHECK_CALL(call, callee)                                                                                 \
+    for (int round = 0; round < 3; round++) {                                                                    \
+        uint64_t rcx, r11;                                                                                       \
+        bool has_carry;                                                                                          \
+        __asm__ volatile("sub $128, %%rsp; lea 2f(%%rip), %%rax; mov $1, %%ecx; mov $2, %%r11d; stc; " call      \
+                         "; 1: jmp 3f; 2: lea 2(%%rcx), %%rcx; lea 2(%%r11), %%r11; " callee "; ret;"            \
+                         "3: mov %%r11, %1; lea 128(%%rsp), %%rsp"                                               \
+                         : "=c"(rcx), "=d"(r11), "=@ccc"(has_carry)::"rax", "r11");                              \
+        CHECK(rcx == 3 && r11 == 4 && has_carry);                                                                \
+    }
+
+// Each return that the shadow stack of the translator does not predict must still reach its target.
+static void check_calls(void) {
+    CHECK_CALL("call 2f", "");
+    CHECK_CALL("call *%%rax", "");
+    CHECK_CALL("call 2f; ud2", "lea 1b(%%rip), %%rax; mov %%rax, (%%rsp)");
+    CHECK(sum_recursively(20000) == 20000 * 20001 / 2);
+    if (sigsetjmp(recovery_point, 1) == 0) __asm__ volatile("sub $128, %rsp; push $0; ret");
+    CHECK(fault_registers[REG_RIP] == 0);
+
+    // The callee changes the instruction after its call: call rdi; mov eax, 0; ret
+    uint8_t *pages = (uint8_t *)map_pages(2, RWX), *callee = pages + PAGE_BYTES;
+    memcpy(pages, (uint8_t[]){0xff, 0xd7}, 2);
+    memcpy(pages + 2, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+    memcpy(callee, (uint8_t[]){0x89, 0x16, 0xc3}, 3); // mov [rsi], edx; ret
+    for (int value = 0; value < 200; value++) {
+        CHECK(((int (*)(void *, void *, int))pages)(callee, pages + 3, value) == value);
+    }
+
+    // The target of a forward jump is also entered from another page: test edi, edi; jz 1f; nop; 1: mov eax, 0; ret
+    pages = (uint8_t *)map_pages(1, RWX);
+    memcpy(pages, (uint8_t[]){0x85, 0xff, 0x74, 1, 0x90}, 5);
+    memcpy(pages + 5, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+    for (int value = 0; value < 200; value++) {
+        pages[6] = value;
+        if (value % 2 == 0) CHECK(((int (*)(int))pages)(value % 4) == value);
+        CHECK(call_code(pages + 5) == value);
+    }
+}
+
+// The stacks of two coroutines interleave their calls and returns, also in a signal handler.
+static ucontext_t contexts[2];
+static volatile uint64_t handler_sum;
+
+static void add_recursive_sum(int, siginfo_t *, void *) { handler_sum += sum_recursively(10); }
+
+__attribute__((noinline)) static uint64_t switch_recursively(int index, uint64_t depth) {
+    CHECK(swapcontext(&contexts[index], &contexts[!index]) == 0 && raise(SIGUSR1) == 0);
+    volatile uint64_t sum = depth == 0 ? 0 : switch_recursively(index, depth - 1);
+    CHECK(swapcontext(&contexts[index], &contexts[!index]) == 0);
+    return sum + depth;
+}
+
+static void run_coroutine(void) {
+    for (;;) CHECK(switch_recursively(1, 6) == 21);
+}
+
+static void check_coroutines(void) {
+    install_handler(SIGUSR1, add_recursive_sum, 0);
+    CHECK(getcontext(&contexts[1]) == 0);
+    contexts[1].uc_stack = (stack_t){.ss_sp = map_pages(16, PROT_READ | PROT_WRITE), .ss_size = 16 * PAGE_BYTES};
+    makecontext(&contexts[1], run_coroutine, 0);
+    CHECK(switch_recursively(0, 20) == 210 && handler_sum == (21 + 21) * 55);
 }
 
 static void check_changing_code(void) {
@@ -128,6 +211,8 @@ int main(void) {
     start_thread(count_forever, NULL);
     check_faults();
     check_branches();
+    check_calls();
+    check_coroutines();
     check_changing_code();
     check_aliased_code();
 }

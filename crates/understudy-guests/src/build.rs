@@ -48,18 +48,22 @@ pub fn build_server(
         }
         ServerKind::Python => create_interpreted_program(PYTHON_PATH, &get_source("server.py"))?,
         ServerKind::Node => create_node_program(&get_source("server.mjs"))?,
-        ServerKind::Tokio => {
-            let mut command = Command::new(env!("CARGO"));
-            command.args(["build", "--offline", "--package", "tokio-tick-server", "--target-dir"]);
-            run_tool(command.arg(&executable).current_dir(get_crate_directory()))?;
-            create_program(&executable.join("debug/tokio-tick-server"))?
-        }
+        ServerKind::Tokio => build_package("tokio-tick-server", "debug", &executable)?,
         ServerKind::Java => compile_java(&get_source("Server.java"), &executable)?,
     };
     program.arguments.push(port_number.to_string());
     let transports = [Transport::Udp, Transport::Tcp];
     program.ports = transports.map(|transport| Port { transport, number: port_number }).into();
     Ok(program)
+}
+
+/// Returns a program that runs `server` behind `tini` and `servers/start.sh`.
+pub fn wrap_server(mut server: ProgramSpec) -> Result<ProgramSpec> {
+    let script = convert_path(&get_crate_directory().join("servers/start.sh"))?;
+    let executable = std::mem::replace(&mut server.program, "/usr/bin/tini".into());
+    server.arguments.splice(..0, ["-s".into(), "--".into(), script.clone(), executable.clone()]);
+    server.read_paths.extend([script, executable]);
+    Ok(server)
 }
 
 /// The programs of `servers/outbound`.
@@ -74,23 +78,12 @@ pub struct OutboundPrograms {
 /// Builds `servers/outbound` in `output_directory`. The first call installs the packages of Node.
 pub fn build_outbound_programs(output_directory: &Path) -> Result<OutboundPrograms> {
     let directory = get_crate_directory().join("servers/outbound");
-    if !directory.join("node_modules/.package-lock.json").exists() {
-        run_tool(Command::new("npm").arg("ci").current_dir(&directory))?;
-    }
-    let node_server = ProgramSpec {
-        read_paths: vec![convert_path(&directory)?],
-        ..create_node_program(&directory.join("server.mjs"))?
-    };
-    let executable = output_directory.join("go");
-    let mut command = Command::new("go");
-    command.args(["build", "-o"]).arg(&executable).arg(directory.join("server.go"));
-    // Debian installs the sources of Go libraries there.
-    command.env("GOPATH", "/usr/share/gocode").env("GO111MODULE", "off");
-    run_tool(command.env("CGO_ENABLED", "0"))?;
+    let node_server = build_node_package(&directory)?;
+    let go_server = build_go_client(&directory.join("server.go"), &output_directory.join("go"))?;
     Ok(OutboundPrograms {
         backend: create_interpreted_program(PYTHON_PATH, &directory.join("backend.py"))?,
         servers: [
-            ("go", create_program(&executable)?),
+            ("go", go_server),
             ("node", node_server),
             (
                 "python",
@@ -98,6 +91,57 @@ pub fn build_outbound_programs(output_directory: &Path) -> Result<OutboundProgra
             ),
         ],
     })
+}
+
+/// A program of `servers/agones`.
+#[derive(Debug, Clone, Copy)]
+pub enum AgonesClient {
+    /// A server on TCP port 7000 with the SDK of Agones, whose players choose its calls.
+    Node,
+    /// A sequence of calls through grpc-go, HTTP and a WebSocket.
+    Go,
+    /// A sequence of calls through the C core of gRPC.
+    Python,
+}
+
+/// Builds `client` in `output_directory`, with the default SDK server.
+pub fn build_agones_client(client: AgonesClient, output_directory: &Path) -> Result<ProgramSpec> {
+    let directory = get_crate_directory().join("servers/agones");
+    let program = match client {
+        AgonesClient::Node => {
+            let mut program = build_node_package(&directory)?;
+            program.arguments.push("7000".into());
+            ProgramSpec { ports: Port::list_ports(&[], &[7000]), ..program }
+        }
+        AgonesClient::Go => {
+            build_go_client(&directory.join("client.go"), &output_directory.join("go"))?
+        }
+        AgonesClient::Python => {
+            create_interpreted_program(PYTHON_PATH, &directory.join("grpc_client.py"))?
+        }
+    };
+    Ok(ProgramSpec { agones: Some(Box::default()), ..program })
+}
+
+/// Returns `server.mjs` of the package in `directory`. The first call installs its dependencies.
+fn build_node_package(directory: &Path) -> Result<ProgramSpec> {
+    // Tests in other threads and processes use the same directory.
+    let lock_file = std::fs::File::open(directory)?;
+    lock_file.lock()?;
+    if !directory.join("node_modules/.package-lock.json").exists() {
+        run_tool(Command::new("npm").arg("ci").current_dir(directory))?;
+    }
+    let read_paths = vec![convert_path(directory)?];
+    Ok(ProgramSpec { read_paths, ..create_node_program(&directory.join("server.mjs"))? })
+}
+
+/// Builds the Go file `source`, which may import the libraries of Debian.
+fn build_go_client(source: &Path, executable: &Path) -> Result<ProgramSpec> {
+    let mut command = Command::new("go");
+    command.args(["build", "-o"]).arg(executable).arg(source);
+    command.env("GOPATH", "/usr/share/gocode").env("GO111MODULE", "off");
+    run_tool(command.env("CGO_ENABLED", "0"))?;
+    create_program(executable)
 }
 
 /// Builds `programs/FILE_NAME` in `output_directory`. `options` are for the compiler.
@@ -113,7 +157,7 @@ pub fn build_program(
     if file_name.ends_with(".mjs") {
         return create_node_program(&source);
     }
-    let executable = output_directory.join(file_name).with_extension("");
+    let executable = output_directory.join(source.file_stem().unwrap_or_default());
     if file_name.ends_with(".java") {
         return compile_java(&source, &executable);
     }
@@ -123,6 +167,15 @@ pub fn build_program(
         return create_program(&executable);
     }
     compile_source(&source, options, &executable)
+}
+
+/// Builds the executable of `package` in the subdirectory `profile` of `target_directory`: `debug` or `release`.
+pub fn build_package(package: &str, profile: &str, target_directory: &Path) -> Result<ProgramSpec> {
+    let mut command = Command::new(env!("CARGO"));
+    command.args(["build", "--offline", "--package", package, "--target-dir"]);
+    command.arg(target_directory).args((profile == "release").then_some("--release"));
+    run_tool(command.current_dir(get_crate_directory()))?;
+    create_program(&target_directory.join(profile).join(package))
 }
 
 fn get_crate_directory() -> PathBuf {
@@ -157,7 +210,8 @@ fn create_interpreted_program(interpreter: &str, source: &Path) -> Result<Progra
     Ok(ProgramSpec { read_paths: read_paths.clone(), ..ProgramSpec::new(interpreter, read_paths) })
 }
 
-fn create_node_program(source: &Path) -> Result<ProgramSpec> {
+/// Returns the program that runs the script `source` with Node.
+pub fn create_node_program(source: &Path) -> Result<ProgramSpec> {
     let node_path = run_tool(Command::new("node").args(["--print", "process.execPath"]))?;
     create_interpreted_program(node_path.trim_end(), source)
 }

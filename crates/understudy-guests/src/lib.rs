@@ -7,4 +7,5 @@
 pub mod backend;
 pub mod build;
 pub mod driver;
+pub mod jobs;
 pub mod protocol;

@@ -1,6 +1,6 @@
 //! Cursors over the data buffers of a syscall.
 
-use zerocopy::IntoBytes;
+use zerocopy::FromBytes;
 
 use crate::failure::*;
 use crate::guest::Guest;
@@ -19,10 +19,10 @@ pub(crate) struct Buffers {
     remaining_length: usize,
 }
 
+#[inline(always)]
 fn read_vector(guest: &mut dyn Guest, address: u64) -> SyscallResult<[u64; 2]> {
-    let mut vector = [0u64; 2];
-    guest.read_memory(address, vector.as_mut_bytes())?;
-    Ok(vector)
+    FromBytes::read_from_bytes(guest.get_memory(address, size_of::<[u64; 2]>())?)
+        .map_err(|_| EFAULT)
 }
 
 impl Buffers {
@@ -36,6 +36,7 @@ impl Buffers {
         }
     }
 
+    #[inline(always)]
     pub fn from_vectors(
         guest: &mut dyn Guest,
         address: u64,
@@ -63,6 +64,11 @@ impl Buffers {
 
     pub fn get_length(&self) -> usize {
         self.remaining_length
+    }
+
+    /// Returns the address of the remaining bytes, if they are known to be contiguous.
+    pub fn get_contiguous_address(&self) -> Option<u64> {
+        (self.remaining_length as u64 <= self.segment_length).then_some(self.address)
     }
 
     /// Advances by `length` bytes, and calls `visit` with the address and relative range of each

@@ -56,7 +56,8 @@ pub(crate) struct ByteQueue {
 }
 
 impl ByteQueue {
-    fn get_bytes(&self) -> &[u8] {
+    /// Returns the bytes that are outside the store.
+    pub fn get_bytes(&self) -> &[u8] {
         &self.buffer[self.start..]
     }
 
@@ -130,6 +131,7 @@ impl ByteQueue {
     }
 
     /// Frees the store allocations that hold only removed bytes.
+    #[inline]
     pub fn free_removed_chunks(&mut self, guest: &mut dyn Guest) {
         let overflow = &mut self.overflow;
         while (overflow.start >= overflow.chunk_bytes || overflow.length == 0)
@@ -167,6 +169,20 @@ impl ByteQueue {
         Ok(())
     }
 
+    /// Returns the first `length` bytes without removing them.
+    pub fn read_prefix(&self, guest: &mut dyn Guest, length: usize) -> Vec<u8> {
+        let inline_length = length.min(self.get_bytes().len());
+        let mut bytes = self.get_bytes()[..inline_length].to_vec();
+        while bytes.len() < length {
+            let start = bytes.len();
+            let (address, available_length) = self.overflow.locate_byte(start - inline_length);
+            bytes.resize(length.min(start + available_length), 0);
+            guest.read_mapping(address, &mut bytes[start..]);
+        }
+        bytes
+    }
+
+    #[inline]
     pub fn remove_prefix(&mut self, length: usize) {
         let inline_length = length.min(self.get_bytes().len());
         self.overflow.start += length - inline_length;

@@ -36,17 +36,20 @@ impl<'a> Context<'a> {
         }
     }
 
+    /// A copy of a constant size needs no call, and a later load of a field does not stall on it.
+    #[inline(always)]
     pub fn read_value<T: FromBytes + IntoBytes>(&mut self, address: u64) -> SyscallResult<T> {
-        let mut value = T::new_zeroed();
-        self.guest.read_memory(address, value.as_mut_bytes())?;
-        Ok(value)
+        T::read_from_bytes(self.guest.get_memory(address, size_of::<T>())?).map_err(|_| EFAULT)
     }
 
+    #[inline(always)]
     pub fn write_value<T>(&mut self, address: u64, value: &T) -> SyscallResult<()>
     where
         T: IntoBytes + Immutable + ?Sized,
     {
-        Ok(self.guest.write_memory(address, value.as_bytes())?)
+        let bytes = value.as_bytes();
+        self.guest.get_memory_mut(address, bytes.len())?.copy_from_slice(bytes);
+        Ok(())
     }
 
     /// Reads a NUL-terminated string that is shorter than `PATH_MAX`.

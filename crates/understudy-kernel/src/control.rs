@@ -5,7 +5,6 @@ use libc::{O_APPEND, O_ASYNC, O_CLOEXEC, O_DIRECT, O_NOATIME, O_NONBLOCK};
 use crate::context::Context;
 use crate::failure::*;
 use crate::fs::node::NodeKind;
-use crate::identity::PROCESS_ID;
 use crate::open_file::{FileId, Object};
 
 /// The status flags that `F_SETFL` changes.
@@ -16,11 +15,13 @@ impl Context<'_> {
         let id = self.kernel.get_path_file(descriptor)?;
         match command {
             libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
-                check_condition((argument as u32) < self.kernel.descriptor_limit, EINVAL)?;
+                check_condition((argument as u32) < self.kernel.process.descriptor_limit, EINVAL)?;
                 let flags = if command == libc::F_DUPFD { 0 } else { O_CLOEXEC };
                 self.kernel.duplicate_descriptor(descriptor, argument as u32, flags)
             }
-            libc::F_GETFD => Ok(self.kernel.descriptors[descriptor as u32].closes_on_exec.into()),
+            libc::F_GETFD => {
+                Ok(self.kernel.process.descriptors[descriptor as u32].closes_on_exec.into())
+            }
             libc::F_SETFD => self.set_close_on_exec(descriptor, argument & 1 != 0),
             libc::F_GETFL => Ok(self.kernel.files[id].flags as usize),
             _ if self.kernel.files[id].flags & libc::O_PATH != 0 => Err(EBADF),
@@ -35,7 +36,7 @@ impl Context<'_> {
             libc::F_SETPIPE_SZ => self.resize_pipe(id, Some(argument as u32 as usize)),
             // The owner only receives SIGIO, and O_ASYNC is reported as unsupported.
             libc::F_SETOWN => Ok(0),
-            libc::F_GETOWN => Ok(PROCESS_ID as usize),
+            libc::F_GETOWN => Ok(self.kernel.process.get_selected_id() as usize),
             _ => self.reject_feature(&format!("fcntl command {command}"), EINVAL),
         }
     }
@@ -63,7 +64,7 @@ impl Context<'_> {
     }
 
     fn set_close_on_exec(&mut self, descriptor: i32, closes_on_exec: bool) -> SyscallResult {
-        self.kernel.descriptors[descriptor as u32].closes_on_exec = closes_on_exec;
+        self.kernel.process.descriptors[descriptor as u32].closes_on_exec = closes_on_exec;
         Ok(0)
     }
 

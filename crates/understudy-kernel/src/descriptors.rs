@@ -18,7 +18,7 @@ impl Kernel {
     pub(crate) fn get_path_file(&self, descriptor: i32) -> SyscallResult<FileId> {
         match self.waits.bound_files.iter().flatten().find(|(bound, _)| *bound == descriptor) {
             Some(&(_, id)) => Ok(id),
-            None => Ok(self.descriptors.get(descriptor as u32).ok_or(EBADF)?.file),
+            None => Ok(self.process.descriptors.get(descriptor as u32).ok_or(EBADF)?.file),
         }
     }
 
@@ -31,8 +31,8 @@ impl Kernel {
 
     /// Returns the lowest free descriptor that is at least `minimum`.
     pub(crate) fn find_free_descriptor(&self, minimum: u32) -> SyscallResult<u32> {
-        let descriptor = self.descriptors.find_free_index(minimum);
-        check_condition(descriptor < self.descriptor_limit, EMFILE)?;
+        let descriptor = self.process.descriptors.find_free_index(minimum);
+        check_condition(descriptor < self.process.descriptor_limit, EMFILE)?;
         Ok(descriptor)
     }
 
@@ -43,7 +43,8 @@ impl Kernel {
         file: FileId,
         flags: i32,
     ) -> usize {
-        self.descriptors
+        self.process
+            .descriptors
             .replace(descriptor, Descriptor { file, closes_on_exec: flags & libc::O_CLOEXEC != 0 });
         descriptor as usize
     }
@@ -79,7 +80,7 @@ impl Context<'_> {
     }
 
     pub fn handle_close(&mut self, descriptor: i32) -> SyscallResult {
-        let file = self.kernel.descriptors.remove(descriptor as u32).ok_or(EBADF)?.file;
+        let file = self.kernel.process.descriptors.remove(descriptor as u32).ok_or(EBADF)?.file;
         if self.kernel.files[file].flags & libc::O_PATH == 0 {
             self.kernel.release_process_locks(file);
         }
@@ -89,8 +90,14 @@ impl Context<'_> {
 
     /// Closes each descriptor that `predicate` selects.
     pub fn close_descriptors(&mut self, predicate: impl Fn(u32, &Descriptor) -> bool) {
-        for number in 0..self.kernel.descriptors.get_end() {
-            if self.kernel.descriptors.get(number).is_some_and(|entry| predicate(number, entry)) {
+        for number in 0..self.kernel.process.descriptors.get_end() {
+            if self
+                .kernel
+                .process
+                .descriptors
+                .get(number)
+                .is_some_and(|entry| predicate(number, entry))
+            {
                 self.handle_close(number as i32).expect("the descriptor is open");
             }
         }
@@ -103,8 +110,8 @@ impl Context<'_> {
             self.close_descriptors(|number, _| (first..=last).contains(&number));
             return Ok(0);
         }
-        for number in first..=last.min(self.kernel.descriptors.get_end()) {
-            if let Some(entry) = self.kernel.descriptors.get_mut(number) {
+        for number in first..=last.min(self.kernel.process.descriptors.get_end()) {
+            if let Some(entry) = self.kernel.process.descriptors.get_mut(number) {
                 entry.closes_on_exec = true;
             }
         }
@@ -120,7 +127,7 @@ impl Context<'_> {
 
     pub fn handle_dup3(&mut self, descriptor: i32, target: i32, flags: i32) -> SyscallResult {
         check_condition(flags & !libc::O_CLOEXEC == 0 && descriptor != target, EINVAL)?;
-        check_condition((target as u32) < self.kernel.descriptor_limit, EBADF)?;
+        check_condition((target as u32) < self.kernel.process.descriptor_limit, EBADF)?;
         let file = self.kernel.get_path_file(descriptor)?;
         self.kernel.files[file].reference_count += 1;
         if self.kernel.get_path_file(target).is_ok() {

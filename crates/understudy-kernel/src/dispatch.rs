@@ -216,11 +216,10 @@ impl Context<'_> {
                 self.read_path(arguments[0]).and_then(|path| self.change_directory(&path))
             }
             libc::SYS_fchdir => self.handle_fchdir(descriptor),
-            libc::SYS_umask => Ok(std::mem::replace(
-                &mut self.kernel.file_system.umask,
-                integers[0] as u16 & 0o777,
-            )
-            .into()),
+            libc::SYS_umask => {
+                Ok(std::mem::replace(&mut self.kernel.process.umask, integers[0] as u16 & 0o777)
+                    .into())
+            }
 
             libc::SYS_mkdir => self.handle_mkdir(get_path(0), integers[1] as u32),
             libc::SYS_mkdirat => self.handle_mkdir(get_path_at(1), integers[2] as u32),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
 
@@ -10,6 +11,9 @@ use crate::outcome::Errno;
 
 /// The id of a guest thread, as `gettid` returns it.
 pub type ThreadId = u32;
+
+/// The id of a guest process, which is also that of its first thread.
+pub type ProcessId = u32;
 
 /// A dequeued signal, as `signalfd` reports it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -22,13 +26,25 @@ pub struct SignalInformation {
     pub sender_process_id: u32,
     /// `si_uid`.
     pub sender_user_id: u32,
-    /// `si_value`.
+    /// `si_value`, or `si_status`.
     pub value: u64,
 }
 
-/// The state of the process that `/proc` shows. It must be a function of the log alone.
+/// The state of a process that `/proc` shows. It must be a function of the log alone.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ProcessStatistics {
+    /// The name of the main thread, padded with NUL bytes.
+    pub name: [u8; 16],
+    /// `R`, `S`, `T` or `Z`, for running, sleeping, stopped or zombie.
+    pub state: char,
+    /// The parent.
+    pub parent_id: ProcessId,
+    /// The process group.
+    pub group_id: ProcessId,
+    /// The session.
+    pub session_id: ProcessId,
+    /// The time of its creation.
+    pub start_time: GuestTime,
     /// The live threads, in ascending order.
     pub thread_ids: Vec<ThreadId>,
     /// The total length of all mappings.
@@ -37,6 +53,8 @@ pub struct ProcessStatistics {
     pub resident_bytes: u64,
     /// The value of `CLOCK_PROCESS_CPUTIME_ID`.
     pub cpu_nanoseconds: u64,
+    /// The CPU time of the children that it has waited for.
+    pub children_cpu_nanoseconds: u64,
     /// The initial stack pointer of the main thread.
     pub stack_start: u64,
 }
@@ -71,11 +89,29 @@ pub enum Overcommit {
 
 /// The guest process and its surroundings. Every answer must be a function of the log alone.
 pub trait Guest {
-    /// Fills `buffer` from `address`, or returns `EFAULT`. An empty `buffer` always succeeds.
-    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno>;
+    /// Returns the `length` bytes at `address`, or `EFAULT`. A `length` of 0 always succeeds.
+    fn get_memory(&mut self, address: u64, length: usize) -> Result<&[u8], Errno>;
 
-    /// Copies `bytes` to `address`, or returns `EFAULT`. Empty `bytes` always succeed.
-    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno>;
+    /// Like [`Self::get_memory`], for writable bytes.
+    fn get_memory_mut(&mut self, address: u64, length: usize) -> Result<&mut [u8], Errno>;
+
+    /// Fills `buffer` from `address`, or returns `EFAULT`.
+    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
+        self.get_memory(address, buffer.len()).map(|bytes| buffer.copy_from_slice(bytes))
+    }
+
+    /// Copies `bytes` to `address`, or returns `EFAULT`.
+    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.get_memory_mut(address, bytes.len()).map(|target| target.copy_from_slice(bytes))
+    }
+
+    /// Emits the `length` bytes at `address` as an [`Output::Update`] for `player`, or returns `EFAULT`.
+    fn emit_update(
+        &mut self,
+        player: PlayerIndex,
+        address: u64,
+        length: usize,
+    ) -> Result<(), Errno>;
 
     /// Fills `buffer` from a store allocation or a file mapping, whatever its protection.
     fn read_mapping(&mut self, address: u64, buffer: &mut [u8]);
@@ -140,8 +176,8 @@ pub trait Guest {
     /// Appends `output` to the step output.
     fn emit_output(&mut self, output: &Output<'_>);
 
-    /// Makes `signal` pending for the calling thread.
-    fn raise_signal(&mut self, signal: i32);
+    /// Makes `signal` pending for the calling thread, whose real user is `user_id`.
+    fn raise_signal(&mut self, signal: i32, user_id: u32);
 
     /// Returns the signals pending for the process or the calling thread. Bit 0 is signal 1.
     fn get_pending_signals(&self) -> u64;
@@ -149,8 +185,14 @@ pub trait Guest {
     /// Removes the first pending signal in `mask`.
     fn dequeue_signal(&mut self, mask: u64) -> Option<SignalInformation>;
 
-    /// Returns the figures for `/proc`.
-    fn get_process_statistics(&self) -> ProcessStatistics;
+    /// Returns the memory that counts against the limit of the match.
+    fn get_committed_bytes(&self) -> u64;
+
+    /// Returns the CPU time of all processes in nanoseconds.
+    fn get_cpu_time(&self) -> u64;
+
+    /// Returns the figures for `/proc/<id>`, or `None` if that process is gone.
+    fn get_process_statistics(&self, id: ProcessId) -> Option<ProcessStatistics>;
 
     /// Returns the value of the CPU clock of `thread` in nanoseconds.
     fn get_thread_cpu_time(&self, thread: ThreadId) -> u64;
@@ -158,6 +200,6 @@ pub trait Guest {
     /// Returns the name of `thread`, padded with NUL bytes, or `None` if it has exited.
     fn find_thread_name(&mut self, thread: ThreadId) -> Option<&mut [u8; 16]>;
 
-    /// Returns the current content of `file`.
-    fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8>;
+    /// Returns the current content of `file` for the process `id`.
+    fn read_process_file(&mut self, id: ProcessId, file: ProcessFile) -> Vec<u8>;
 }

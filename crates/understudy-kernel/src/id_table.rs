@@ -89,6 +89,11 @@ impl<I: SequentialId, T> IdTable<I, T> {
         &mut self.values
     }
 
+    /// Returns the entries in the order of their ids.
+    pub fn iterate_entries_mut(&mut self) -> impl Iterator<Item = (I, &mut T)> {
+        self.ids.iter().copied().zip(&mut self.values)
+    }
+
     /// Adds the first ids and values to `list`.
     pub fn list_working_set(&self, list: &mut PrefetchList) {
         list.add_slice(&self.ids);

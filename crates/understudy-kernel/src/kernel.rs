@@ -9,16 +9,18 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::time::{GuestTime, WallTime};
 
 use crate::context::Context;
-use crate::descriptors::Descriptor;
+use crate::credentials::Credentials;
 use crate::failure::*;
 use crate::fs::device::Device;
 use crate::fs::locks::Lock;
 use crate::fs::tree::FileSystem;
 use crate::guest::{Guest, ThreadId};
-use crate::identity::MAX_DESCRIPTOR_COUNT;
+use crate::identity::{MAX_DESCRIPTOR_COUNT, get_first_process_id};
 use crate::net::Network;
 use crate::open_file::{FileId, OpenFile};
 use crate::outcome::{Errno, FileError, Interruption, Outcome};
+use crate::process::ProcessFiles;
+use crate::process_table::ProcessTable;
 use crate::slab::Slab;
 use crate::wait::{BoundFiles, Waits};
 
@@ -35,11 +37,10 @@ const MAX_REPORT_COUNT: usize = 512;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Kernel {
     pub(crate) machine_version: MachineVersion,
-    pub(crate) start_time: GuestTime,
     /// `None` until the program reads it.
     pub(crate) boot_id: Option<[u8; 16]>,
-    pub(crate) descriptors: Slab<Descriptor>,
-    pub(crate) descriptor_limit: u32,
+    /// It dereferences to the process that makes the syscall.
+    pub(crate) process: ProcessTable<ProcessFiles>,
     pub(crate) files: Slab<OpenFile>,
     pub(crate) file_system: FileSystem,
     pub(crate) locks: Vec<Lock>,
@@ -64,17 +65,25 @@ impl Kernel {
     pub fn new(
         program: &ProgramSpec,
         machine_version: MachineVersion,
-        start_time: GuestTime,
         wall_time: WallTime,
     ) -> Self {
-        let mut kernel = Self {
-            machine_version,
-            start_time,
-            boot_id: None,
+        let (file_system, working_directory, directory) =
+            FileSystem::new(program, machine_version, wall_time);
+        let process = ProcessFiles {
             descriptors: Slab::default(),
             descriptor_limit: MAX_DESCRIPTOR_COUNT,
+            working_directory,
+            umask: 0o022,
+            credentials: Credentials::new(&program.user),
+            executable_path: Default::default(),
+            directory: Some(directory),
+        };
+        let mut kernel = Self {
+            machine_version,
+            boot_id: None,
+            process: ProcessTable::new(get_first_process_id(program), process),
             files: Slab::default(),
-            file_system: FileSystem::new(program, machine_version, wall_time),
+            file_system,
             locks: Vec::new(),
             network: Network::new(&program.ports),
             waits: Waits::default(),
@@ -173,6 +182,9 @@ impl Kernel {
             Event::UpdatesAcknowledged { player, byte_count, .. } => {
                 self.apply_acknowledgement(player, byte_count)
             }
+            Event::GameServerIdentity(_) | Event::SdkUpdate(_) | Event::SignalId(_) => {
+                self.apply_sdk_event(guest, event)
+            }
             Event::MemoryPressure(has_pressure) => self.apply_memory_pressure(has_pressure),
             Event::FileResult(ref result) => self.file_system.apply_result(result),
             _ => {}
@@ -188,11 +200,6 @@ impl Kernel {
         }
     }
 
-    /// Sets the soft limit of `RLIMIT_NOFILE`.
-    pub fn set_descriptor_limit(&mut self, limit: u64) {
-        self.descriptor_limit = limit.min(MAX_DESCRIPTOR_COUNT.into()) as u32;
-    }
-
     /// Changes the working directory, as `chdir` does.
     pub fn change_directory(
         &mut self,
@@ -201,22 +208,6 @@ impl Kernel {
     ) -> Result<(), FileError> {
         let result = Context::new(self, guest).change_directory(path);
         result.map(drop).map_err(|failure| self.convert_failure(failure))
-    }
-
-    /// Closes the close-on-exec descriptors, forgets all threads and shared mappings, and points
-    /// `/proc/self/exe` at `executable_path`. Call it before the old image is unmapped, and for the
-    /// first image too.
-    pub fn commit_exec(&mut self, guest: &mut dyn Guest, executable_path: &[u8]) {
-        self.remove_all_threads(guest);
-        self.remove_shared_mappings(guest, 0, u64::MAX);
-        self.file_system.set_executable_path(executable_path);
-        Context::new(self, guest).close_descriptors(|_, descriptor| descriptor.closes_on_exec);
-    }
-
-    /// Closes every descriptor, as process exit does, which ends the TCP connections of players.
-    pub fn close_all_descriptors(&mut self, guest: &mut dyn Guest) {
-        self.remove_all_threads(guest);
-        Context::new(self, guest).close_descriptors(|_, _| true);
     }
 
     pub(crate) fn convert_failure(&self, failure: Failure) -> FileError {

@@ -9,6 +9,7 @@ mod buffers;
 mod byte_queue;
 mod context;
 mod control;
+mod credentials;
 mod descriptors;
 mod dispatch;
 mod duration;
@@ -25,6 +26,8 @@ mod open_file;
 mod outcome;
 mod pipe;
 mod poll;
+mod process;
+mod process_table;
 mod readiness;
 mod signalfd;
 mod slab;
@@ -33,11 +36,17 @@ mod transfer;
 mod wait;
 mod working_set;
 
+pub use credentials::{CapabilitySets, Credentials, IdKind, Ids, MAX_CAPABILITY};
 pub use fs::export::{IndexSource, WrittenEntry, WrittenKind};
 pub use fs::mapping::{FileHandle, MappableFile};
 pub use fs::views::ViewSource;
-pub use guest::{Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation, ThreadId};
+pub use guest::{
+    Guest, Overcommit, ProcessFile, ProcessId, ProcessStatistics, SignalInformation, ThreadId,
+};
 pub use id_table::{IdTable, SequentialId};
 pub use kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
+pub use net::agones::AGONES_THREAD_ID;
 pub use net::player_address::get_player_address;
 pub use outcome::{Errno, FileError, Interruption, Outcome};
+pub use process_table::ProcessTable;
+pub use understudy_agones::{Termination, Time};

@@ -7,7 +7,7 @@ use crate::buffers::{Buffers, Source};
 use crate::byte_queue::ByteQueue;
 use crate::context::Context;
 use crate::failure::*;
-use crate::fs::node::{Node, NodeKind};
+use crate::fs::node::NodeKind;
 use crate::guest::Guest;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, NodeFile, Object, OpenFile};
@@ -156,7 +156,8 @@ impl Context<'_> {
         let descriptors = self.reserve_descriptor_pair(address)?;
         let is_anonymous = self.kernel.machine_version >= MachineVersion::Third;
         let kind = NodeKind::Pipe(Box::new(Pipe { is_anonymous, ..Pipe::default() }));
-        let node = Node::new_owned(kind, 0o600, self.guest.get_wall_time());
+        let node =
+            self.kernel.file_system.create_user_node(kind, 0o600, self.guest.get_wall_time());
         let node = self.kernel.file_system.nodes.insert(node);
         for (descriptor, access_mode) in
             descriptors.into_iter().zip([libc::O_RDONLY, libc::O_WRONLY])
@@ -233,7 +234,7 @@ impl Context<'_> {
         source.skip_bytes(self.guest, written_count)?;
         let pipe = self.kernel.get_pipe(id);
         if pipe.is_broken() {
-            self.guest.raise_signal(libc::SIGPIPE);
+            self.raise_signal(libc::SIGPIPE);
             return self.stop_transfer(written_count, EPIPE);
         }
         let count = source.get_length().min(pipe.count_free_bytes());

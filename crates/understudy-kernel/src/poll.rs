@@ -60,7 +60,7 @@ impl Context<'_> {
         timeout: Option<Duration>,
     ) -> SyscallResult {
         // Like Linux, ignore the bits beyond the table, so that an oversized count reads no further.
-        let table_size = self.kernel.descriptors.get_end().next_power_of_two().max(64);
+        let table_size = self.kernel.process.descriptors.get_end().next_power_of_two().max(64);
         let count = u32::try_from(count).map_err(|_| EINVAL)?.min(table_size) as usize;
         let set_length = count.div_ceil(64) * 8;
         if count == 0 {
@@ -123,7 +123,7 @@ impl Context<'_> {
         count: u32,
         timeout: Option<Duration>,
     ) -> SyscallResult {
-        check_condition(count <= self.kernel.descriptor_limit, EINVAL)?;
+        check_condition(count <= self.kernel.process.descriptor_limit, EINVAL)?;
         let entry_addresses = (0..u64::from(count)).map(|index| address.wrapping_add(index * 8));
         let mut ready_count = 0;
         for entry_address in entry_addresses.clone() {

@@ -31,6 +31,12 @@ fn encode_record(signal: SignalInformation, version: MachineVersion) -> [u32; RE
         record.swap(3, 6);
         record.swap(4, 8);
     }
+    if signal.number == libc::SIGCHLD as u32 && signal.code > 0 && version >= MachineVersion::Fourth
+    {
+        // `ssi_status`.
+        record[10] = signal.value as u32;
+        return record;
+    }
     // `ssi_int`, then both halves of `ssi_ptr`.
     record[11..14].copy_from_slice(&[
         signal.value as u32,

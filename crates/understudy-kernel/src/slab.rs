@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 /// A table whose size follows its highest occupied index, not its history.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Slab<T> {
     slots: Vec<Option<T>>,
     free_indexes: BTreeSet<u32>,

@@ -15,7 +15,7 @@ use crate::open_file::{FileId, Object};
 use crate::readiness::READABLE;
 
 /// A periodic timer is rearmed when it is read, so an unread one causes no steps.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Timer {
     uses_wall_clock: bool,
     /// The first expiry that has not been read.
@@ -76,6 +76,9 @@ impl Kernel {
     /// Moves the pending timers that have an absolute time on the wall clock, which is `wall_offset`
     /// ahead of the monotonic clock, modulo 2^64.
     pub fn follow_wall_clock(&mut self, wall_offset: u64) {
+        if self.timers.is_empty() {
+            return;
+        }
         let find_change = |&(expiry, id): &(GuestTime, FileId)| match &self.files[id].object {
             Object::Timer(Timer { wall_offset: Some(previous), .. })
                 if *previous != wall_offset =>

@@ -14,7 +14,7 @@ use understudy_protocol::time::GuestTime;
 use crate::context::Context;
 use crate::duration::TimeFormat;
 use crate::failure::*;
-use crate::guest::{Guest, ThreadId};
+use crate::guest::{Guest, ProcessId, ThreadId};
 use crate::id_table::IdTable;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
@@ -57,6 +57,7 @@ fn is_poll(number: i64) -> bool {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct ThreadWait {
+    process_id: ProcessId,
     progress: Progress,
     /// The files that list the thread as a waiter. The vector is kept for its capacity.
     files: Vec<FileId>,
@@ -76,10 +77,6 @@ pub(crate) struct Waits {
 }
 
 impl Waits {
-    fn get_thread_wait(&mut self, thread: ThreadId) -> &mut ThreadWait {
-        self.threads.get_or_insert_with(thread, ThreadWait::default)
-    }
-
     pub fn list_working_set(&self, list: &mut PrefetchList) {
         self.threads.list_working_set(list);
         list.add_slice(self.woken_threads.as_slices().0);
@@ -90,6 +87,19 @@ impl Waits {
 }
 
 impl Kernel {
+    fn get_thread_wait(&mut self, thread: ThreadId) -> &mut ThreadWait {
+        let process_id = self.process.get_selected_id();
+        self.waits
+            .threads
+            .get_or_insert_with(thread, || ThreadWait { process_id, ..ThreadWait::default() })
+    }
+
+    /// Makes every event of file `id` wake `thread`, which belongs to no process, until the file is destroyed.
+    pub(crate) fn add_kernel_waiter(&mut self, thread: ThreadId, id: FileId) {
+        self.waits.threads.get_or_insert_with(thread, ThreadWait::default);
+        self.files[id].waiters.push((thread, u32::MAX));
+    }
+
     /// Returns the next blocked thread that should repeat its syscall. Every call that changes the
     /// kernel may wake threads.
     pub fn pop_woken_thread(&mut self) -> Option<ThreadId> {
@@ -118,8 +128,24 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn remove_all_threads(&mut self, guest: &mut dyn Guest) {
-        while let Some(&thread) = self.waits.threads.get_ids().last() {
+    /// Returns whether a timer descriptor could wake a blocked thread.
+    pub fn wakes_on_timer(&self) -> bool {
+        self.timers.iter().any(|&(_, id)| self.has_waiter(id))
+    }
+
+    /// Returns whether a thread waits for file `id`, or for an epoll instance that watches it.
+    fn has_waiter(&self, id: FileId) -> bool {
+        let file = &self.files[id];
+        !file.waiters.is_empty()
+            || file.registrations.iter().any(|&(epoll, _)| self.has_waiter(epoll))
+    }
+
+    /// Abandons the blocked syscalls of the selected process.
+    pub(crate) fn remove_own_threads(&mut self, guest: &mut dyn Guest) {
+        let (process_id, threads) = (self.process.get_selected_id(), &self.waits.threads);
+        let entries = threads.get_ids().iter().zip(threads.get_values()).rev();
+        let own_threads = entries.filter(|(_, wait)| wait.process_id == process_id);
+        for thread in own_threads.map(|(&thread, _)| thread).collect::<Vec<_>>() {
             let held_count = self.count_held_files(thread);
             Context { thread, ..Context::new(self, guest) }.release_held_files(held_count);
             self.remove_thread(thread);
@@ -147,7 +173,7 @@ impl Kernel {
     }
 
     pub(crate) fn save_progress(&mut self, thread: ThreadId, progress: Progress) {
-        self.waits.get_thread_wait(thread).progress = progress;
+        self.get_thread_wait(thread).progress = progress;
     }
 
     /// Wakes the threads that wait for any of `events` on file `id`.
@@ -174,7 +200,8 @@ impl Context<'_> {
             let descriptor = arguments[index] as i32;
             *entry = self.kernel.get_path_file(descriptor).ok().map(|id| (descriptor, id));
         }
-        let wait = self.kernel.waits.get_thread_wait(self.thread);
+        self.kernel.get_thread_wait(self.thread);
+        let Some(wait) = self.kernel.waits.threads.get_mut(self.thread) else { return };
         let polled_files = if is_poll(number) { &wait.files[..] } else { &[] };
         let bound_files = self.progress.bound_files.iter().flatten().map(|(_, id)| id);
         for &id in bound_files.chain(polled_files) {
@@ -188,16 +215,15 @@ impl Context<'_> {
         if count == 0 {
             return;
         }
-        let mut files =
-            std::mem::take(&mut self.kernel.waits.get_thread_wait(self.thread).held_files);
+        let mut files = std::mem::take(&mut self.kernel.get_thread_wait(self.thread).held_files);
         files.drain(..count).for_each(|id| self.release_file(id));
-        self.kernel.waits.get_thread_wait(self.thread).held_files = files;
+        self.kernel.get_thread_wait(self.thread).held_files = files;
     }
 
     /// Registers the thread as a waiter. The handler must then return [`Failure::Blocked`].
     pub fn add_waiter(&mut self, id: FileId, events: u32) {
         self.kernel.files[id].waiters.push((self.thread, events | ERROR | HANGUP));
-        self.kernel.waits.get_thread_wait(self.thread).files.push(id);
+        self.kernel.get_thread_wait(self.thread).files.push(id);
     }
 
     /// Starts `timeout` on the first attempt, and returns whether it has expired.

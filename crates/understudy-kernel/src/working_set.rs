@@ -12,12 +12,14 @@ impl Kernel {
     /// Adds the state that waking a thread, receiving an input and sending an update touch.
     pub fn list_working_set(&self, list: &mut PrefetchList) {
         list.add_value(self);
-        list.add_slice(self.descriptors.get_slots());
+        self.process.list_working_set(list);
+        list.add_slice(self.process.descriptors.get_slots());
         list.add_slice(&self.scratch[..0]);
         self.waits.list_working_set(list);
         self.network.list_working_set(list);
         // `self.files` also has an entry for every mapped file.
-        let files = self.descriptors.iterate_entries().map(|(_, entry)| &self.files[entry.file]);
+        let files =
+            self.process.descriptors.iterate_entries().map(|(_, entry)| &self.files[entry.file]);
         for file in
             files.filter(|file| !matches!(file.object, Object::Node(_))).take(MAX_FILE_COUNT)
         {

@@ -118,7 +118,11 @@ pub struct FleetOptions {
 /// `output_directory`.
 ///
 /// An existing `authority/` is reused, so a later call adds hosts or gateways to the same cluster.
-pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result<(), SetupError> {
+/// Returns the number of all its hosts.
+pub fn generate_fleet(
+    output_directory: &Path,
+    options: &FleetOptions,
+) -> Result<usize, SetupError> {
     let existing = ExistingFleet::load_files(output_directory)?;
     let key_prefix = existing.choose_key_prefix(options).map_err(SetupError::InvalidOption)?;
     let arbiter = create_arbiter_config(options, key_prefix);
@@ -181,7 +185,8 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         token: credentials.operator_token,
         ca_certificate: credentials.authority.certificate,
     };
-    admin_config.save_file(&output_directory.join("admin.toml"))
+    admin_config.save_file(&output_directory.join("admin.toml"))?;
+    Ok(admin_config.endpoints.len())
 }
 
 /// Fails unless `authority_directory` has the secrets of the `existing` fleet. New ones in their place
@@ -338,6 +343,7 @@ fn create_agent_configs(
             credentials_directory: "credentials".into(),
             hidden_paths: settings.hidden_paths,
             system_paths: settings.system_paths,
+            images: settings.images,
             arbiter: arbiter.clone(),
             limits: settings.limits,
         };

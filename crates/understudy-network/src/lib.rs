@@ -3,6 +3,7 @@
 
 pub mod accept;
 pub mod datagram;
+pub mod http;
 pub mod link;
 pub mod send_queue;
 pub mod socket_drops;

@@ -3,16 +3,17 @@
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::{
     MAX_COALESCED_BYTES, MAX_PACKET_BYTES, ReceiveBatch, SendBatch, SendCounters,
-    bind_peer_sockets, bind_steered_sockets, request_coalescing,
+    bind_peer_sockets, bind_steered_sockets, request_arrival_times, request_coalescing,
 };
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::player::MATCH_ID_OFFSET;
 use understudy_protocol::sink::PacketSink;
+use understudy_protocol::time::WallTime;
 use understudy_protocol::token::ClusterKey;
 use understudy_testing::{expect_success, wait_until};
 
@@ -69,6 +70,24 @@ fn delivers_mixed_sizes_in_order_to_the_shard_of_each_match() {
             }
         }
         assert_eq!(batch.take_counters().sent_packet_count, 5000);
+    }
+}
+
+#[test]
+fn reports_the_arrival_time_beside_the_local_address() {
+    for (address, ip) in [("0.0.0.0:0", "127.0.0.1"), ("[::]:0", "127.0.0.1"), ("[::]:0", "::1")] {
+        let (receiver, address) = bind_socket(address);
+        request_arrival_times(&receiver).unwrap();
+        let (sender, sent_at) =
+            (UdpSocket::bind((ip, 0)).unwrap(), WallTime::from(SystemTime::now()));
+        sender.send_to(&create_packet(7, 100, 0), (ip, address.port())).unwrap();
+        let (mut batch, deadline) = (ReceiveBatch::new(), Instant::now() + 3 * TIMEOUT);
+        while batch.receive_packets(&receiver).unwrap() == 0 {
+            assert!(Instant::now() < deadline, "no packet for {ip} arrived at {address}");
+        }
+        let (path, arrived_at, packet) = batch.get_timed_packets().next().unwrap();
+        assert_eq!((path.local_ip, packet.len()), (ip.parse().ok(), 100));
+        assert!((sent_at..=SystemTime::now().into()).contains(&arrived_at.unwrap()));
     }
 }
 

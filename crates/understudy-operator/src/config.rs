@@ -15,7 +15,8 @@ use understudy_protocol::records::MILLICORES_PER_CORE;
 
 use crate::api::validate_name;
 use crate::files::{PUBLIC_MODE, SECRET_MODE, read_toml, write_toml};
-use crate::{CpuCapacity, SetupError};
+use crate::image_config::serialize_exact_size;
+use crate::{CpuCapacity, ImageSettings, SetupError};
 
 /// The environment variable that names the [`AdminConfig`] file.
 pub const CONFIG_VARIABLE: &str = "UNDERSTUDY_CONFIG";
@@ -102,14 +103,6 @@ pub struct HostLimits {
     /// How long the drain that SIGTERM starts may go on after the last replica has left. The default is 60 s.
     #[serde(default, with = "humantime_serde")]
     pub drain_timeout: Option<Duration>,
-}
-
-/// The text form of a [`ByteSize`] is rounded to one decimal, so this writes the byte count.
-fn serialize_exact_size<S: serde::Serializer>(
-    size: &Option<ByteSize>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    size.map(|size| size.as_u64()).serialize(serializer)
 }
 
 impl HostLimits {
@@ -236,6 +229,9 @@ pub struct AgentConfig {
     /// The limits and timeouts of the host.
     #[serde(default)]
     pub limits: HostLimits,
+    /// The sources and the disk space of container images.
+    #[serde(default, skip_serializing_if = "ImageSettings::is_default")]
+    pub images: ImageSettings,
 }
 
 pub(crate) fn get_wildcard_address<const PORT: u16>() -> SocketAddr {

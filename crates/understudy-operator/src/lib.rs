@@ -10,8 +10,10 @@ pub mod daemon;
 mod error;
 pub mod files;
 pub mod gateway;
+mod image_config;
 
 pub use client::{ApiClient, ClientError};
 pub use config::{AdminConfig, AgentConfig, count_cores};
 pub use cpu_capacity::CpuCapacity;
 pub use error::SetupError;
+pub use image_config::ImageSettings;

@@ -7,3 +7,8 @@ pub const CPU_SEPARATOR: &str = "-cpu-";
 pub fn has_same_protocols(first_class: &str, second_class: &str) -> bool {
     first_class.split(CPU_SEPARATOR).next() == second_class.split(CPU_SEPARATOR).next()
 }
+
+/// Returns whether `class` is that of the previous release, whose records have exactly two members.
+pub fn is_previous_release(class: &str) -> bool {
+    class.starts_with("peer4-")
+}

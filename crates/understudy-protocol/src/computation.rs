@@ -26,6 +26,8 @@ pub struct StepMeasurement {
     pub slice_update: SliceUpdate,
     /// The time slices that threads have used up.
     pub slice_count: u64,
+    /// Whether the step has only run slices of threads for which the tick does not wait.
+    pub is_background: bool,
 }
 
 impl StepMeasurement {

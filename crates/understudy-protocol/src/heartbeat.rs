@@ -22,6 +22,8 @@ pub struct HostStatus {
     pub is_unusable: bool,
     /// Whether the players of several matches have recently failed to reach the host.
     pub is_unreachable_for_players: bool,
+    /// Whether a primary on the host has recently been slow enough to hand over.
+    pub is_slow: bool,
     /// The shards of the arbiter that answer the host.
     pub shard_access: ShardAccess,
     /// Present while a repair on the host finds no memory.
@@ -56,6 +58,7 @@ impl HostStatus {
             is_draining,
             is_unusable: record.fault.is_some(),
             is_unreachable_for_players: false,
+            is_slow: false,
             shard_access: ShardAccess::default(),
             memory_request: None,
         }

@@ -66,6 +66,11 @@ define_identifier! {
     SignalId
 }
 
+impl SignalId {
+    /// The identifier of the first signal of a stop, which all requests to stop a match share.
+    pub const STOP: Self = Self(0);
+}
+
 define_counter! {
     /// The number of a configuration of a match. Epoch 0 precedes the first arbiter record.
     Epoch(u64)

@@ -3,11 +3,13 @@
 //!
 //! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
 
+pub mod agones;
 pub mod arbiter_config;
 pub mod backlog;
 pub mod codec;
 pub mod compatibility;
 pub mod computation;
+pub mod crash;
 pub mod destination;
 pub mod files;
 pub mod gateway;
@@ -23,6 +25,7 @@ pub mod program;
 pub mod queue;
 pub mod recording;
 pub mod records;
+pub mod relay;
 pub mod replication;
 pub mod sink;
 pub mod spare;

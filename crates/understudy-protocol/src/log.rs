@@ -4,7 +4,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
+use crate::agones::{GameServerIdentity, SdkUpdate};
+use crate::codec::{
+    DecodeError, SequenceDecoder, SequenceItem, decode_prefix, encode_into, take_byte_string,
+    take_long_integer, take_short_integer,
+};
 use crate::computation::{CostUpdate, SliceUpdate};
 use crate::destination::Destination;
 use crate::files::{ContentReference, FileResult};
@@ -67,7 +71,8 @@ pub enum Event<'a> {
         player: PlayerIndex,
         /// The port that the player joins.
         port: Port,
-        /// The identity of the session in the player protocol, which selects its IP address.
+        /// The identity of the session in the player protocol, which selects its address; see
+        /// [`crate::player::source::encode_logged_identity`].
         #[serde(with = "serde_bytes")]
         identity: &'a [u8],
     },
@@ -118,7 +123,8 @@ pub enum Event<'a> {
     /// The program does not listen on all its ports yet. Until it does, a clock read may end this step
     /// with [`crate::output::StepStatus::wants_clock_sample`].
     StartUp,
-    /// Identifies the request of the [`Self::Signal`] in the same record. The match process ignores it.
+    /// Identifies the request of the [`Self::Signal`] in the same record. A match process acts only on
+    /// [`SignalId::STOP`], which its Agones SDK server shows as a deletion.
     SignalId(SignalId),
     /// The destinations to which the program may connect. It follows [`Self::Start`] in step 1, except in
     /// recordings of release 0.1.0.
@@ -150,6 +156,13 @@ pub enum Event<'a> {
     },
     /// What the primary has measured of the time slices of the preceding step.
     SliceUpdate(SliceUpdate),
+    /// The match is recorded, so every thread that could be preempted gets time slices. It follows
+    /// [`Self::Start`] in step 1.
+    Recording,
+    /// Names the match for its Agones SDK server. It follows [`Self::Start`] in step 1 if there is one.
+    GameServerIdentity(Box<GameServerIdentity>),
+    /// What the primary has read in the arbiter for that server.
+    SdkUpdate(Box<SdkUpdate>),
 }
 
 /// A borrowed, encoded record with its decoded header.
@@ -158,6 +171,23 @@ pub struct Record<'a> {
     /// The fixed part.
     pub header: RecordHeader,
     events: &'a [u8],
+}
+
+impl<'a> SequenceItem<'a> for Event<'a> {
+    #[inline(always)]
+    fn take_frequent_item(bytes: &mut &'a [u8]) -> Option<Self> {
+        let variant_index = *bytes.split_off_first()?;
+        let player = PlayerIndex(take_short_integer(bytes)?);
+        match variant_index {
+            2 => Some(Self::Input { player, payload: take_byte_string(bytes)? }),
+            5 => Some(Self::UpdatesAcknowledged {
+                player,
+                update_count: take_long_integer(bytes)?,
+                byte_count: take_long_integer(bytes)?,
+            }),
+            _ => None,
+        }
+    }
 }
 
 impl<'a> Record<'a> {
@@ -170,6 +200,11 @@ impl<'a> Record<'a> {
     /// Returns the events in log order.
     pub fn iterate_events(&self) -> SequenceDecoder<'a, Event<'a>> {
         SequenceDecoder::new(self.events)
+    }
+
+    /// Returns the length of the encoded events.
+    pub fn get_event_byte_count(&self) -> usize {
+        self.events.len()
     }
 
     /// Returns the machine version, if this is the record of step 1.

@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, SequenceDecoder, decode_prefix};
+use crate::codec::{
+    DecodeError, SequenceDecoder, SequenceItem, decode_prefix, take_byte_string, take_long_integer,
+    take_short_integer,
+};
 use crate::computation::StepMeasurement;
 use crate::destination::FailureCause;
 use crate::files::FileRequest;
@@ -142,6 +145,10 @@ pub enum Output<'a> {
         /// The least number of further bytes that it needs.
         byte_count: u32,
     },
+    /// An encoded [`crate::agones::SdkReport`]. A step has at most one.
+    SdkReport(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// An encoded [`crate::crash::Crash`]: a signal with a core dump ends a process.
+    Crashed(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// A borrowed, encoded step output with its decoded status.
@@ -151,6 +158,19 @@ pub struct StepOutput<'a> {
     pub status: StepStatus,
     /// The concatenated encodings of the outputs.
     pub encoded_outputs: &'a [u8],
+}
+
+impl<'a> SequenceItem<'a> for Output<'a> {
+    #[inline(always)]
+    fn take_frequent_item(bytes: &mut &'a [u8]) -> Option<Self> {
+        let variant_index = *bytes.split_off_first()?;
+        let player = PlayerIndex(take_short_integer(bytes)?);
+        match variant_index {
+            0 => Some(Self::Update { player, payload: take_byte_string(bytes)? }),
+            1 => Some(Self::InputsConsumed { player, input_count: take_long_integer(bytes)? }),
+            _ => None,
+        }
+    }
 }
 
 impl<'a> StepOutput<'a> {

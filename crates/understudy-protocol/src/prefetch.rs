@@ -6,9 +6,14 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts to load all of `value` into the cache.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Starts to load `byte_count` bytes at `start`, which need not be valid.
+#[inline]
+pub fn prefetch_range(start: *const u8, byte_count: usize) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..misalignment + byte_count).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }

@@ -1,8 +1,14 @@
 //! The description of the program that a match runs.
 
+mod encoding;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+use self::encoding::EncodedProgramSpec;
+use crate::agones::AgonesSpec;
+use crate::files::{ContentReference, Owner};
 
 /// The kind of socket through which the program sees a player.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,10 +56,47 @@ impl fmt::Display for Port {
     }
 }
 
+/// The virtual ids of a process. The default is the user of a match without an image.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    /// The user id.
+    pub user_id: u32,
+    /// The primary group id.
+    pub group_id: u32,
+    /// The further groups.
+    pub supplementary_group_ids: Vec<u32>,
+}
+
+impl User {
+    /// Returns the owner of the files that this user creates.
+    pub fn get_owner(&self) -> Owner {
+        Owner { user_id: self.user_id, group_id: self.group_id }
+    }
+}
+
+impl Default for User {
+    fn default() -> Self {
+        Self { user_id: 1000, group_id: 1000, supplementary_group_ids: Vec::new() }
+    }
+}
+
+/// The container image that is the root directory of a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageSpec {
+    /// The digest to which its reference was resolved.
+    pub digest: String,
+    /// The index of its files.
+    pub tree: ContentReference,
+    /// The signal that asks the program to stop.
+    pub stop_signal: u8,
+}
+
 /// Everything that determines how a match process starts.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedProgramSpec", into = "EncodedProgramSpec")]
 pub struct ProgramSpec {
-    /// The absolute path of the executable or `#!` script on the host that starts the match.
+    /// The absolute path of the executable or `#!` script on the host that starts the match, or its path
+    /// in the image.
     pub program: String,
     /// The arguments that follow the program name.
     pub arguments: Vec<String>,
@@ -63,12 +106,18 @@ pub struct ProgramSpec {
     pub read_paths: Vec<String>,
     /// The initial working directory. `None` selects the empty, writable home directory.
     pub working_directory: Option<String>,
+    /// The user of the first process.
+    pub user: User,
+    /// The image that replaces the system files of the host.
+    pub image: Option<ImageSpec>,
     /// The ports that players can join.
     pub ports: Vec<Port>,
     /// The limit on the private memory and written files of the match.
     pub memory_limit_bytes: u64,
     /// The CPU time after which a thread without a syscall counts as hung.
     pub hang_timeout_seconds: u32,
+    /// The Agones SDK server, if the program uses one.
+    pub agones: Option<Box<AgonesSpec>>,
 }
 
 /// Returns the memory that unread inputs may have in a match process, in addition to `memory_limit_bytes`.
@@ -92,9 +141,12 @@ impl ProgramSpec {
             environment: Vec::new(),
             read_paths: Vec::new(),
             working_directory: None,
+            user: User::default(),
+            image: None,
             ports: Vec::new(),
             memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
             hang_timeout_seconds: Self::DEFAULT_HANG_TIMEOUT_SECONDS,
+            agones: None,
         }
     }
 }

@@ -15,6 +15,7 @@ macro_rules! define_time {
             type Output = Self;
 
             /// Saturates at `u64::MAX` nanoseconds.
+            #[inline]
             fn add(self, duration: Duration) -> Self {
                 Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
             }
@@ -24,6 +25,7 @@ macro_rules! define_time {
             type Output = Duration;
 
             /// Saturates at zero.
+            #[inline]
             fn sub(self, earlier: Self) -> Duration {
                 Duration::from_nanos(self.0.saturating_sub(earlier.0))
             }

@@ -5,10 +5,12 @@ use std::hint::black_box;
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::player::locate::{decode_locate_reply, encode_locate_request};
 use understudy_protocol::player::message::{
-    Challenge, ClientStatus, Close, DataFlags, JOIN_PACKET_BYTES, JoinRequest, StreamData,
-    decode_client_data, decode_server_data,
+    Announcement, Challenge, ClientStatus, Close, DataFlags, JOIN_PACKET_BYTES, JoinCookie,
+    JoinRequest, StreamData, decode_client_data, decode_server_data,
 };
-use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketType, SessionKey};
+use understudy_protocol::player::packet::{
+    PacketBuilder, PacketHeader, PacketType, SessionIdentity, SessionKey, TAG_BYTES,
+};
 use understudy_protocol::player::stream::{Frame, StreamBuffer, StreamReceiver, StreamSender};
 use understudy_protocol::player::{
     CloseReason, LocateAnswer, MAX_PACKET_BYTES, Route, SessionId, classify_packet,
@@ -75,10 +77,50 @@ fn build_example_packet() -> Vec<u8> {
     })
 }
 
+/// Returns the first join of the example session, which has no cookie.
+fn build_example_join() -> Vec<u8> {
+    let (token, key) = (create_token("duel"), create_key());
+    let header = PacketHeader {
+        packet_type: PacketType::Join,
+        match_id: Some(MATCH_ID),
+        session_id: key.get_session_id(),
+        epoch: Epoch(0),
+        packet_number: 1,
+        identity: Some(SessionIdentity { claims: token.claims, salt: [2; 16] }),
+    };
+    let mut buffer = [0; MAX_PACKET_BYTES];
+    let mut builder = PacketBuilder::new(&mut buffer, &header);
+    let (port, cookie) = (token.ports[0], JoinCookie([0; 2]));
+    builder.write_join_request(&JoinRequest::Create { port, cookie, source_id: None });
+    let length = builder.seal_packet(&key);
+    buffer[..length].to_vec()
+}
+
+fn build_example_answer() -> Vec<u8> {
+    let [primary, backup] = [1, 2].map(|host| ([192, 0, 2, host], 7000).into());
+    let route = Some(Route { epoch: Epoch(1), primary, backup, spare: None });
+    build_packet(PacketType::ServerData, |builder| {
+        builder.write_announcement(Some(&Announcement { version: 1, route }));
+        builder.write_acknowledgement(300, 4, 3, std::slice::from_ref(&(400..500)));
+        builder.write_stream_data(
+            DataFlags { is_ping: true, ..DataFlags::default() },
+            7,
+            b"\x00\x02ok",
+        );
+    })
+}
+
 #[test]
 fn produces_the_documented_test_vectors() {
     let packet = build_example_packet();
+    let mut request = [0; MAX_PACKET_BYTES];
+    let length =
+        encode_locate_request(&create_token("duel"), create_key().get_session_id(), &mut request);
+    let encode_tag = |packet: &[u8]| hex::encode(&packet[packet.len() - TAG_BYTES..]);
     let vectors = [
+        encode_tag(&build_example_join()),
+        encode_tag(&request[..length]),
+        hex::encode(build_example_answer()),
         create_token("duel").to_string(),
         format!("{:016x}", create_key().get_session_id().0),
         hex::encode(open_packet(packet.clone()).unwrap()),

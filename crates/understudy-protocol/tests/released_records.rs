@@ -1,6 +1,7 @@
 //! The arbiter records of each release. All releases in a fleet share the arbiter, so each must read
 //! the records of the others. These texts never change. The constants are those of 0.1.0.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use serde::de::DeserializeOwned;
@@ -131,6 +132,40 @@ fn reads_and_writes_the_records_of_release_0_2_0() {
     assert!(assert_round_trip_of_0_2_0::<HostRecord>().is_draining);
     assert_eq!(assert_round_trip_of_0_2_0::<HostLiveness>().load.primary_count, 1);
     assert_eq!(assert_round_trip_of_0_2_0::<GatewayRecord>().address.port(), 18_380);
+}
+
+/// Returns all records of type `T` in `fixture`, which has the keys of an etcd cluster with their values.
+fn assert_round_trips<T: StoredRecord>(fixture: &str) -> BTreeMap<&str, T> {
+    let prefix = format!("understudy/{}", T::KEY_PREFIX);
+    let entries = fixture.lines().filter_map(|line| line.strip_prefix(&prefix)?.split_once(' '));
+    entries.map(|(name, value)| (name, assert_round_trip(value))).collect()
+}
+
+#[test]
+fn reads_and_writes_the_records_of_release_fea19856() {
+    let fixture = include_str!("release_fea19856/records.txt");
+    let matches = assert_round_trips::<MatchRecord>(fixture);
+    assert_eq!(matches["duel"].list_members().count(), 2);
+    assert_eq!(matches["ended"].end.as_ref().unwrap().manifest, None);
+    // Later releases omit `former_spare_hosts`, for which that release has a default.
+    let value = fixture.lines().find_map(|line| line.strip_prefix("understudy/status/duel "));
+    let status = MatchStatus::decode_record(value.unwrap().as_bytes()).unwrap();
+    assert_eq!(status.list_spare_hosts().count(), 2);
+    assert_eq!(assert_round_trips::<HostRecord>(fixture)["game-1"].retention_seconds, 7_200);
+    assert_eq!(assert_round_trips::<HostLiveness>(fixture).len(), 6);
+}
+
+#[test]
+fn reads_and_writes_the_records_of_release_0_3_0() {
+    let fixture = include_str!("release_0_3_0/records.txt");
+    let matches = assert_round_trips::<MatchRecord>(fixture);
+    assert_eq!(["duel", "pair"].map(|name| matches[name].list_members().count()), [4, 2]);
+    assert!(matches.values().flat_map(MatchRecord::list_members).all(|it| it.host.zone.is_some()));
+    assert!(matches["ended"].end.as_ref().unwrap().manifest.as_ref().unwrap().files.is_ok());
+    assert_eq!(assert_round_trips::<MatchStatus>(fixture).len(), matches.len());
+    let hosts = assert_round_trips::<HostRecord>(fixture);
+    assert_eq!(hosts["game-1"].identity.zone.as_deref(), Some("zone-1"));
+    assert_eq!(assert_round_trips::<HostLiveness>(fixture).len(), 6);
 }
 
 #[test]

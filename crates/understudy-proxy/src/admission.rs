@@ -8,7 +8,7 @@ use understudy_client::Connection;
 use understudy_protocol::player::stream::STREAM_WINDOW_BYTES;
 use understudy_protocol::time::HostTime;
 
-use crate::session::Peer;
+use crate::peer::Peer;
 use crate::tokens::{Offer, SessionPermit, SessionState, StateGuard};
 
 /// At the session limit, a UDP client that has sent nothing for this long makes room for a new one,
@@ -128,17 +128,17 @@ impl Admission {
         };
         let is_half_closed = connection.is_half_closed();
         update_guard(&mut self.half_closed_guard, SessionState::HalfClosed, is_half_closed);
-        let has_made_room = is_half_closed
+        let has_freed_capacity = is_half_closed
             && permit.count_sessions(SessionState::HalfClosed)
                 <= connection.get_token().claims.get_max_half_closed_count();
         self.closing_start.take_if(|_| !is_closing || connection.is_primary_silent(now));
-        let may_make_room = is_closing
+        let may_free_capacity = is_closing
             && now - *self.closing_start.get_or_insert(now) < CLOSING_TIMEOUT
             || self.read_ahead_start.is_some_and(|start| now - start < FIN_SEARCH_DURATION);
         update_guard(
             &mut self.closing_guard,
             SessionState::Closing,
-            may_make_room && !has_made_room,
+            may_free_capacity && !has_freed_capacity,
         );
         match offer {
             Some(offer) => _ = self.offer_flag.get_or_insert_with(|| permit.create_offer(offer)),

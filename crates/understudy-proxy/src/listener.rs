@@ -1,11 +1,11 @@
 //! The sockets on which local clients reach the proxy.
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::LazyLock;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -16,13 +16,13 @@ use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transpo
 use understudy_network::udp::{SendBatch, bind_socket};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::MAX_SESSION_COUNT;
-use understudy_protocol::player::packet::ClientTag;
+use understudy_protocol::relay::RoutingToken;
 use understudy_protocol::time::HostTime;
-use understudy_protocol::token::generate_random_bytes;
 
-use crate::Forwarding;
+use crate::amplification::AmplificationLimiter;
 use crate::input_schedule::InputSchedule;
 use crate::tokens::SessionPermit;
+use crate::{Forwarding, RelayGroup};
 
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -43,24 +43,21 @@ fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// Returns a random salt that starts with the tag of `client_ip`, so that a match sees all sockets of one
-/// client at one address. The hash is keyed, because the salt is not encrypted.
-fn create_salt(client_ip: IpAddr) -> [u8; 16] {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    const TAG_BYTES: usize = size_of::<ClientTag>();
-    let mut salt = generate_random_bytes();
-    let hash = HASHER.hash_one(client_ip.to_canonical());
-    salt[..TAG_BYTES].copy_from_slice(&hash.to_le_bytes()[..TAG_BYTES]);
-    salt
-}
-
 /// The socket of a UDP forwarding and its clients.
 pub(crate) struct UdpListener {
     pub(crate) socket: UdpSocket,
+    /// Whether `socket` is a duplicate of the shared port, which the worker reads.
+    pub(crate) is_shared: bool,
     /// It drops a datagram if the socket buffer is full, as a network would.
     pub(crate) batch: SendBatch,
+    /// Present on a public port of a relay.
+    pub(crate) limiter: Option<Arc<AmplificationLimiter>>,
+    /// The updates that it has dropped since the last report to the metrics.
+    pub(crate) limited_update_count: u64,
     /// The key of the session of each source. The session limit of the token bounds it.
     pub(crate) sessions: HashMap<SocketAddr, usize>,
+    /// The key of each of those sessions that has a routing token.
+    pub(crate) routed_sessions: HashMap<RoutingToken, usize>,
     /// The sum of the paced updates of its sessions. A session is removed only once it has none.
     pub(crate) queued_update_bytes: usize,
     /// The same for their queued inputs.
@@ -72,6 +69,23 @@ pub(crate) struct UdpListener {
 }
 
 impl UdpListener {
+    fn create_socket(socket: UdpSocket, is_shared: bool) -> io::Result<ListenerSocket> {
+        Ok(ListenerSocket::Udp(Box::new(Self {
+            batch: SendBatch::new(&socket)?,
+            input_schedule: InputSchedule::new(SockRef::from(&socket).recv_buffer_size()?),
+            next_read_at: None,
+            socket,
+            is_shared,
+            limiter: None,
+            limited_update_count: 0,
+            sessions: HashMap::default(),
+            routed_sessions: HashMap::default(),
+            queued_update_bytes: 0,
+            queued_input_bytes: 0,
+            next_eviction_at: HostTime(0),
+        })))
+    }
+
     /// Makes datagrams wake the worker with `token`, or not, as the schedule requires. Returns the time
     /// of the next read if it needs a new timer.
     pub(crate) fn apply_input_schedule(
@@ -80,7 +94,7 @@ impl UdpListener {
         registry: &Registry,
         token: Token,
     ) -> Option<HostTime> {
-        let read_at = self.input_schedule.plan_next_read(now);
+        let read_at = self.input_schedule.plan_next_read(now).filter(|_| !self.is_shared);
         match (self.next_read_at, read_at) {
             (Some(current), Some(read_at)) if now < current && current <= read_at => return None,
             (Some(_), Some(_)) | (None, None) => {}
@@ -101,10 +115,18 @@ pub(crate) enum ListenerSocket {
     Tcp(mio::net::TcpListener),
 }
 
+/// Identifies a listener within the process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ListenerId(u64);
+
 /// A bound forwarding.
 pub(crate) struct Listener {
+    pub(crate) id: ListenerId,
+    /// Whether its route is gone.
+    pub(crate) is_retired: bool,
     pub(crate) forwarding: Forwarding,
     pub(crate) socket: ListenerSocket,
+    relay_group: RelayGroup,
     /// The latest route that a session has learned, with which new sessions skip the locate request.
     route: Option<(MatchId, Route)>,
     /// The TCP client that waits for a session that is closing, and since when it waits. Further ones
@@ -115,22 +137,26 @@ pub(crate) struct Listener {
 }
 
 impl Listener {
+    fn new(forwarding: Forwarding, socket: ListenerSocket) -> Self {
+        static LISTENER_COUNT: AtomicU64 = AtomicU64::new(0);
+        Self {
+            id: ListenerId(LISTENER_COUNT.fetch_add(1, Ordering::Relaxed)),
+            is_retired: false,
+            forwarding,
+            socket,
+            relay_group: RelayGroup::None,
+            route: None,
+            waiting_client: None,
+            arrival_times: VecDeque::new(),
+        }
+    }
+
     /// Returns the listener and its local address.
     pub(crate) fn bind_socket(forwarding: Forwarding) -> io::Result<(Self, SocketAddr)> {
         let (local_address, socket) = match forwarding.port.transport {
             Transport::Udp => {
                 let socket = bind_socket(forwarding.listen_address)?;
-                let listener = UdpListener {
-                    batch: SendBatch::new(&socket)?,
-                    input_schedule: InputSchedule::new(SockRef::from(&socket).recv_buffer_size()?),
-                    next_read_at: None,
-                    socket,
-                    sessions: HashMap::default(),
-                    queued_update_bytes: 0,
-                    queued_input_bytes: 0,
-                    next_eviction_at: HostTime(0),
-                };
-                (listener.socket.local_addr()?, ListenerSocket::Udp(Box::new(listener)))
+                (socket.local_addr()?, UdpListener::create_socket(socket, false)?)
             }
             Transport::Tcp => {
                 let listener = bind_tcp_listener(forwarding.listen_address)?;
@@ -140,16 +166,25 @@ impl Listener {
                 )
             }
         };
-        Ok((
-            Self {
-                forwarding,
-                socket,
-                route: None,
-                waiting_client: None,
-                arrival_times: VecDeque::new(),
-            },
-            local_address,
-        ))
+        Ok((Self::new(forwarding, socket), local_address))
+    }
+
+    /// Returns a listener whose clients send to `shared_socket` with routing tokens.
+    pub(crate) fn share_socket(
+        forwarding: Forwarding,
+        shared_socket: &UdpSocket,
+    ) -> io::Result<Self> {
+        Ok(Self::new(forwarding, UdpListener::create_socket(shared_socket.try_clone()?, true)?))
+    }
+
+    pub(crate) fn join_group(self, relay_group: &RelayGroup) -> Self {
+        Self { relay_group: relay_group.clone(), ..self }
+    }
+
+    /// Returns whether the worker reads the socket through this listener.
+    pub(crate) fn has_own_input(&self) -> bool {
+        !self.is_retired
+            && !matches!(&self.socket, ListenerSocket::Udp(listener) if listener.is_shared)
     }
 
     pub(crate) fn get_descriptor(&self) -> RawFd {
@@ -177,7 +212,8 @@ impl Listener {
     pub(crate) fn create_connection(
         &self,
         now: HostTime,
-        client_ip: IpAddr,
+        client: SocketAddr,
+        routing_token: Option<RoutingToken>,
     ) -> Result<(Connection, SessionPermit), ConnectError> {
         let (token, permit) = self.forwarding.token.reserve_session(self.forwarding.port);
         // A renewed token may be for a later match with the same name.
@@ -187,7 +223,12 @@ impl Listener {
             route: route.map(|(_, route)| route),
             ..ConnectOptions::default()
         };
-        let mut connection = Connection::new(now, token, &options, create_salt(client_ip))?;
+        let (salt, source_id) =
+            self.relay_group.create_identity(&token, self.forwarding.port, client, routing_token);
+        let mut connection = Connection::new(now, token, &options, salt)?;
+        if let Some(source_id) = source_id {
+            connection.set_source_id(source_id);
+        }
         connection.enable_relay_mode();
         Ok((connection, permit))
     }
@@ -224,7 +265,7 @@ mod tests {
         let connections = [1, 2].map(|match_id| {
             token.replace_token(create_token(match_id, 1, 2));
             let (mut connection, _) =
-                listener.create_connection(HostTime(0), address.ip()).unwrap();
+                listener.create_connection(HostTime(0), address, None).unwrap();
             connection.offer_route(HostTime(0), route);
             assert_eq!(listener.remember_route(&connection), Some((MatchId(match_id), route)));
             connection

@@ -1,6 +1,6 @@
 //! One local client and its session with a match.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
@@ -8,46 +8,13 @@ use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::HostTime;
 
 use crate::admission::Admission;
-use crate::catch_up::CatchUpPacer;
-use crate::input_queue::InputQueue;
 use crate::listener::UdpListener;
-use crate::tcp::{SEGMENT_BYTES, TcpPeer};
+use crate::peer::{Peer, UdpPeer};
+use crate::tcp::SEGMENT_BYTES;
 
 /// The datagrams of a client whose session has failed are dropped for this long, so that they do not
 /// each cause a new join.
 const REJOIN_DELAY: Duration = Duration::from_secs(1);
-
-/// The state of a local UDP client.
-pub(crate) struct UdpPeer {
-    /// The time of the latest datagram, or at which the primary was last silent.
-    pub(crate) last_input_at: HostTime,
-    /// The address of this host to which the client sent its latest datagram.
-    pub(crate) local_ip: Option<IpAddr>,
-    pub(crate) input_queue: InputQueue,
-    pacer: CatchUpPacer,
-    /// When the entry of an ended session is removed.
-    removal_deadline: Option<HostTime>,
-}
-
-impl UdpPeer {
-    pub(crate) fn new(now: HostTime) -> Self {
-        Self {
-            last_input_at: now,
-            local_ip: None,
-            input_queue: InputQueue::default(),
-            pacer: CatchUpPacer::new(now),
-            removal_deadline: None,
-        }
-    }
-}
-
-/// The local side of a session.
-pub(crate) enum Peer {
-    Udp(UdpPeer),
-    Tcp(TcpPeer),
-    /// The local TCP connection has failed, and the player is leaving.
-    Detached,
-}
 
 /// One local client and its session with a match.
 pub(crate) struct Session {
@@ -92,8 +59,17 @@ impl Session {
                     listener.input_schedule.record_sample(now, sample);
                 }
                 let path = UdpPath { remote_address: self.source, local_ip: peer.local_ip };
-                let UdpListener { batch, queued_update_bytes, queued_input_bytes, .. } = listener;
-                let mut send_update = |payload: &[u8]| batch.send_on_path(path, payload);
+                let UdpListener { queued_update_bytes, queued_input_bytes, .. } = listener;
+                let mut send_update = |payload: &[u8]| {
+                    let is_allowed = listener.limiter.as_ref().is_none_or(|limiter| {
+                        let ip = path.remote_address.ip();
+                        peer.send_credit.charge_update(now, limiter, ip, payload.len())
+                    });
+                    match is_allowed {
+                        true => listener.batch.send_on_path(path, payload),
+                        false => listener.limited_update_count += 1,
+                    }
+                };
                 while let Some(event) = connection.poll_event() {
                     if let Event::Update(payload) = event {
                         peer.pacer.push_update(now, payload, queued_update_bytes, &mut send_update);
@@ -136,7 +112,9 @@ impl Session {
         let (client, match_name) = (self.source, &self.connection.get_token().match_name);
         match self.connection.get_disconnect_reason() {
             None
-            | Some(DisconnectReason::Closed(CloseReason::Left | CloseReason::ClosedByProgram)) => {
+            | Some(DisconnectReason::Closed(
+                CloseReason::Left | CloseReason::ClosedByProgram | CloseReason::Replaced,
+            )) => {
                 tracing::debug!(%client, match_name, "session ended");
                 now
             }
@@ -172,6 +150,7 @@ mod tests {
     use understudy_protocol::player::stream::{Frame, StreamBuffer};
 
     use super::*;
+    use crate::amplification::AmplificationLimiter;
     use crate::listener::Listener;
     use crate::table::SessionTable;
     use crate::tokens::tests::{UDP_PORT, create_token};
@@ -227,11 +206,37 @@ mod tests {
             session.forward_data(now, listener.get_udp_listener(), idle_timeout, buffer);
             while session.connection.poll_transmit(now, &mut [0; MAX_PACKET_BYTES]).is_some() {}
             assert!(
-                !listener.forwarding.token.request_room(UDP_PORT)
+                !listener.forwarding.token.request_eviction(UDP_PORT)
                     && session.connection.accepts_inputs(),
                 "{now:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_public_port_drops_the_updates_beyond_the_credit_of_its_client() {
+        let client = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (token, salt, now) = (create_token(1, 1, 1), [0; 16], HostTime(0));
+        let key = SessionKey::derive_key(&token.secret, &salt);
+        let listen_address = ([127, 0, 0, 1], 0).into();
+        let forwarding =
+            Forwarding { listen_address, port: UDP_PORT, token: SharedToken::new(token.clone()) };
+        let mut listener = Listener::bind_socket(forwarding).unwrap().0;
+        listener.get_udp_listener().unwrap().limiter = Some(AmplificationLimiter::new(0).into());
+        let (mut table, path) = (SessionTable::default(), client.local_addr().unwrap().into());
+        assert!(table.push_datagram(now, (0, &mut listener), path, None, &[0]));
+        let session = &mut table.sessions[0];
+        let options =
+            understudy_client::ConnectOptions { port: Some(UDP_PORT), ..Default::default() };
+        session.connection = Connection::new(now, token, &options, salt).unwrap();
+
+        receive_updates(now, &mut session.connection, &key, 80);
+        let buffer = &mut [0; SEGMENT_BYTES];
+        session.forward_data(now, listener.get_udp_listener(), Duration::MAX, buffer);
+        let listener = listener.get_udp_listener().unwrap();
+        listener.batch.flush_packets();
+        let sent_count = listener.batch.take_counters().sent_packet_count;
+        assert_eq!((sent_count, listener.limited_update_count), (3, 77));
     }
 
     #[test]

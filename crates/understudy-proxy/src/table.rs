@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use slab::Slab;
-use understudy_client::Route;
+use understudy_client::{Connection, Route};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::SessionId;
 use understudy_protocol::prefetch::prefetch_value;
+use understudy_protocol::relay::RoutingToken;
+use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::HostTime;
 
 use crate::Forwarding;
 use crate::admission::{Admission, EVICTION_SILENCE};
 use crate::listener::{Listener, ListenerSocket};
-use crate::session::{Peer, Session, UdpPeer};
+use crate::peer::{Peer, UdpPeer};
+use crate::session::Session;
 
 /// The shortest time between two searches for a client to evict.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,9 +42,9 @@ impl SessionTable {
     }
 
     /// Starts to load the sessions `keys`. Each is used twice in a tick, so it is rarely in the cache.
-    pub(crate) fn prefetch_sessions(&self, keys: &[usize]) {
+    pub(crate) fn prefetch_sessions(&self, keys: &[usize], prefetch_buffers: impl Fn(&Connection)) {
         keys.iter().for_each(|&key| prefetch_value(&self.sessions[key]));
-        keys.iter().for_each(|&key| self.sessions[key].connection.prefetch_buffers());
+        keys.iter().for_each(|&key| prefetch_buffers(&self.sessions[key].connection));
     }
 
     /// Gives `route` to each UDP session of `listener`, so that one packet of a new primary moves all.
@@ -69,9 +72,15 @@ impl SessionTable {
         source: SocketAddr,
         peer: Peer,
     ) -> Option<usize> {
-        let (connection, permit) = (listener.create_connection(now, source.ip()))
-            .inspect_err(|error| tracing::warn!(client = %source, %error, "cannot join the match"))
-            .ok()?;
+        if listener.forwarding.token.is_at_client_limit(listener.forwarding.port) {
+            return None;
+        }
+        let (connection, permit) =
+            (listener.create_connection(now, source, peer.get_routing_token()))
+                .inspect_err(
+                    |error| tracing::warn!(client = %source, %error, "cannot join the match"),
+                )
+                .ok()?;
         let session_id = connection.get_session_id();
         let session = Session {
             connection,
@@ -87,6 +96,32 @@ impl SessionTable {
         Some(key)
     }
 
+    /// Gives a datagram of a client of `listener` to its session, and returns whether that has taken it.
+    pub(crate) fn push_datagram(
+        &mut self,
+        now: HostTime,
+        (listener_index, listener): (usize, &mut Listener),
+        path: UdpPath,
+        routing_token: Option<RoutingToken>,
+        payload: &[u8],
+    ) -> bool {
+        let source = path.remote_address;
+        let session = match routing_token {
+            None => self.find_udp_session(now, (listener_index, listener), source),
+            Some(token) => self.find_routed_session(now, (listener_index, listener), source, token),
+        };
+        let (Some(Session { peer: Peer::Udp(peer), connection, .. }), Some(udp_listener)) =
+            (session, listener.get_udp_listener())
+        else {
+            return false;
+        };
+        (peer.last_input_at, peer.local_ip) = (now, path.local_ip);
+        peer.send_credit.record_input(payload.len());
+        (peer.input_queue.push_datagram(now, payload, connection, &mut udp_listener.queued_input_bytes))
+            .inspect_err(|error| tracing::debug!(client = %source, %error, "dropped a datagram of a local client"))
+            .is_ok()
+    }
+
     /// Returns the session of the UDP client `source`. A new client gets one if the limit allows.
     pub(crate) fn find_udp_session(
         &mut self,
@@ -94,9 +129,41 @@ impl SessionTable {
         (listener_index, listener): (usize, &mut Listener),
         source: SocketAddr,
     ) -> Option<&mut Session> {
-        if let Some(&key) = listener.get_udp_listener()?.sessions.get(&source) {
-            return self.queue_session(key);
+        match listener.get_udp_listener()?.sessions.get(&source) {
+            Some(&key) => self.queue_session(key),
+            None => self.open_udp_session(now, (listener_index, listener), source, None),
         }
+    }
+
+    /// The same for a client with `token`. An address has one token and a token one address, until that is silent.
+    fn find_routed_session(
+        &mut self,
+        now: HostTime,
+        (listener_index, listener): (usize, &mut Listener),
+        source: SocketAddr,
+        token: RoutingToken,
+    ) -> Option<&mut Session> {
+        let udp_listener = listener.get_udp_listener()?;
+        let keys = [udp_listener.sessions.get(&source), udp_listener.routed_sessions.get(&token)];
+        match keys.map(Option::<&usize>::copied) {
+            [None, None] => {
+                self.open_udp_session(now, (listener_index, listener), source, Some(token))
+            }
+            [Some(key), Some(token_key)] if key == token_key => self.queue_session(key),
+            keys => {
+                self.evict_silent_client(now, &listener.forwarding, keys.into_iter().flatten());
+                None
+            }
+        }
+    }
+
+    fn open_udp_session(
+        &mut self,
+        now: HostTime,
+        (listener_index, listener): (usize, &mut Listener),
+        source: SocketAddr,
+        routing_token: Option<RoutingToken>,
+    ) -> Option<&mut Session> {
         // A session returns its permit before it drops its guard, so this order misses neither.
         let has_closing_session = listener.has_closing_session();
         let has_capacity = listener.has_session_capacity();
@@ -110,30 +177,30 @@ impl SessionTable {
         if !has_capacity && udp_listener.next_eviction_at <= now {
             udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
             if self.evict_silent_client(now, forwarding, udp_listener.sessions.values().copied())
-                || forwarding.token.request_room(forwarding.port)
+                || forwarding.token.request_eviction(forwarding.port)
             {
                 return None;
             }
         }
         // Without a client to evict, the match refuses the join, and the log gives the reason.
         if !has_capacity
-            && (!udp_listener.sessions.is_empty() || forwarding.token.request_room(forwarding.port))
+            && (!udp_listener.sessions.is_empty()
+                || forwarding.token.request_eviction(forwarding.port))
         {
             return None;
         }
-        let key = self.add_session(
-            now,
-            (listener_index, listener),
-            source,
-            Peer::Udp(UdpPeer::new(now)),
-        )?;
-        listener.get_udp_listener()?.sessions.insert(source, key);
+        let mut peer = UdpPeer::new(now);
+        peer.routing_token = routing_token;
+        let key = self.add_session(now, (listener_index, listener), source, Peer::Udp(peer))?;
+        let udp_listener = listener.get_udp_listener()?;
+        udp_listener.sessions.insert(source, key);
+        udp_listener.routed_sessions.extend(routing_token.map(|token| (token, key)));
         self.sessions.get_mut(key)
     }
 
     /// Evicts one session for the next attempt of a client of `listener`. The permits omit the sessions of other
     /// proxies, so only the refusal of a join shows that the match is full.
-    pub(crate) fn make_room_in_full_match(&mut self, now: HostTime, listener: &Listener) {
+    pub(crate) fn evict_from_full_match(&mut self, now: HostTime, listener: &Listener) {
         let forwarding = &listener.forwarding;
         if let ListenerSocket::Udp(udp_listener) = &listener.socket
             && self.evict_silent_client(now, forwarding, udp_listener.sessions.values().copied())
@@ -193,7 +260,7 @@ mod tests {
             session.fulfill_offer(now);
             assert!(session.connection.accepts_inputs());
             if port == TCP_PORT {
-                assert!(token.request_room(port));
+                assert!(token.request_eviction(port));
             } else {
                 assert!(table.find_udp_session(now, (0, &mut listener), listen_address).is_none());
             }

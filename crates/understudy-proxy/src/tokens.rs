@@ -78,6 +78,8 @@ struct Entry {
     token: Arc<ConnectToken>,
     /// The original of the permits. Tokens with one player id share it, as they share the count of the match.
     permit: Arc<SessionPermit>,
+    /// A bound on those permits that the match does not know of.
+    client_limit: Option<usize>,
 }
 
 /// The tokens with which new sessions join one match. Clones share them, so they can be renewed at any time.
@@ -87,8 +89,25 @@ pub struct SharedToken(Arc<Mutex<Vec<Entry>>>);
 impl SharedToken {
     /// Wraps `token`.
     pub fn new(token: ConnectToken) -> Self {
-        let entry = Entry { token: Arc::new(token), permit: Arc::default() };
+        let entry = Entry { token: Arc::new(token), permit: Arc::default(), client_limit: None };
         Self(Arc::new(Mutex::new(vec![entry])))
+    }
+
+    /// Wraps `token` for at most `client_limit` sessions. Later tokens of its player id keep that limit.
+    pub(crate) fn with_client_limit(token: ConnectToken, client_limit: usize) -> Self {
+        let shared_token = Self::new(token);
+        shared_token.lock_entries()[0].client_limit = Some(client_limit);
+        shared_token
+    }
+
+    /// Returns the number of sessions of the latest token's player id.
+    pub(crate) fn count_sessions(&self) -> usize {
+        self.lock_entries().last().map_or(0, Entry::count_sessions)
+    }
+
+    /// Returns whether the proxy must refuse a client on `port` itself, since the match would not.
+    pub(crate) fn is_at_client_limit(&self, port: Port) -> bool {
+        select_entry(&self.lock_entries(), port).is_at_client_limit()
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Vec<Entry>> {
@@ -155,7 +174,7 @@ impl SharedToken {
 
     /// Asks sessions of any listener to make room on `port`, and returns whether one may. A silent UDP
     /// session leaves only if no TCP session can read ahead. A repeated call selects the same ones.
-    pub(crate) fn request_room(&self, port: Port) -> bool {
+    pub(crate) fn request_eviction(&self, port: Port) -> bool {
         self.has_permit(port, |it| it.accept_offers(Offer::ReadAhead, usize::MAX))
             // A session that has just begun to read ahead has withdrawn its offer.
             || self.has_closing_session(port)
@@ -176,10 +195,19 @@ impl SharedToken {
 }
 
 impl Entry {
+    fn count_sessions(&self) -> usize {
+        Arc::strong_count(&self.permit.0) - 1
+    }
+
+    fn is_at_client_limit(&self) -> bool {
+        self.client_limit.is_some_and(|limit| self.count_sessions() >= limit)
+    }
+
     fn has_capacity(&self) -> bool {
-        let session_count = Arc::strong_count(&self.permit.0) - 1;
+        let session_count = self.count_sessions();
         let half_closed_count = self.permit.count_sessions(SessionState::HalfClosed);
         session_count < MAX_SESSION_COUNT
+            && !self.is_at_client_limit()
             && self.token.claims.admits_session(session_count, half_closed_count)
     }
 }
@@ -187,11 +215,12 @@ impl Entry {
 fn add_entry(entries: &mut Vec<Entry>, token: ConnectToken) {
     entries.retain(|entry| entry.token.match_id == token.match_id);
     let mut others = entries.iter();
-    let permit = match others.find(|it| it.token.claims.player_id == token.claims.player_id) {
-        Some(other) => other.permit.clone(),
-        None => Arc::default(),
-    };
-    entries.push(Entry { token: Arc::new(token), permit });
+    let (permit, client_limit) =
+        match others.find(|it| it.token.claims.player_id == token.claims.player_id) {
+            Some(other) => (other.permit.clone(), other.client_limit),
+            None => Default::default(),
+        };
+    entries.push(Entry { token: Arc::new(token), permit, client_limit });
 }
 
 /// Returns the latest of the entries that best fit a new session on `port`.

@@ -1,16 +1,23 @@
 //! The event loop of one thread. Its sessions share one socket to the agents, so that packets are
 //! received and sent in batches.
 
+#[cfg(test)]
+mod admission_tests;
+mod listeners;
+#[cfg(test)]
+mod tests;
+
 use std::io;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 
-use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
+use slab::Slab;
 use understudy_client::{
-    Clock, CloseReason, DisconnectReason, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer,
-    get_wildcard_address,
+    Clock, CloseReason, Connection, DisconnectReason, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES,
+    PacketBuffer,
 };
 use understudy_network::send_queue::count_queued_connections;
 use understudy_network::udp::{
@@ -21,9 +28,14 @@ use understudy_protocol::player::bundle::Bundler;
 use understudy_protocol::player::get_recipient_session;
 use understudy_protocol::time::HostTime;
 
+use self::listeners::SharedPort;
+pub(crate) use self::listeners::{Command, CommandSender};
 use crate::catch_up::PACING_INTERVAL;
 use crate::listener::{Listener, ListenerSocket};
-use crate::session::{Peer, Session};
+use crate::metrics::Metrics;
+use crate::peer::Peer;
+use crate::poll_schedule::{PollSchedule, wait_until_readable};
+use crate::session::Session;
 use crate::table::SessionTable;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
 use crate::timers::Timers;
@@ -61,11 +73,15 @@ const MAX_LISTENER_BATCH_COUNT: usize = 32;
 /// About as many sessions fit the second-level cache.
 const MAX_PREFETCHED_SESSION_COUNT: usize = 256;
 
+/// All workers have one clock, since they share the buckets of the amplification limit.
+static CLOCK: LazyLock<Clock> = LazyLock::new(Clock::start);
+
 /// Something that the worker waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
-    Stop,
+    Commands,
     Agents,
+    SharedPort,
     Listener(usize),
     Session(usize),
 }
@@ -73,7 +89,8 @@ enum Source {
 impl Source {
     fn to_token(self) -> Token {
         Token(match self {
-            Self::Stop => 0,
+            Self::Commands => 0,
+            Self::SharedPort => 4,
             Self::Agents => 1,
             Self::Listener(index) => index << 2 | 2,
             Self::Session(key) => key << 2 | 3,
@@ -82,7 +99,8 @@ impl Source {
 
     fn from_token(Token(value): Token) -> Self {
         match value & 3 {
-            0 => Self::Stop,
+            0 if value == 0 => Self::Commands,
+            0 => Self::SharedPort,
             1 => Self::Agents,
             2 => Self::Listener(value >> 2),
             _ => Self::Session(value >> 2),
@@ -107,11 +125,19 @@ fn read_batches(
 /// The event loop of one thread.
 pub(crate) struct Worker {
     poll: Poll,
-    clock: Clock,
+    poll_schedule: PollSchedule,
+    clock: &'static Clock,
     udp_idle_timeout: Duration,
     agent_socket: UdpSocket,
     agent_bundler: Bundler<SendBatch>,
-    listeners: Vec<Listener>,
+    commands: mpsc::Receiver<Command>,
+    metrics: Metrics,
+    /// The part of this worker in `metrics.sessions`.
+    reported_session_count: usize,
+    listeners: Slab<Listener>,
+    shared_port: Option<SharedPort>,
+    /// The time of the next search for retired listeners that can be closed.
+    removal_at: Option<HostTime>,
     /// The listeners that may have queued datagrams or a new schedule in this iteration.
     active_listeners: Vec<usize>,
     table: SessionTable,
@@ -133,34 +159,30 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    /// Returns a worker for `listeners`, which is not empty, and the waker that stops it.
-    pub(crate) fn new(
-        listeners: Vec<Listener>,
+    /// Returns a worker without listeners, whose socket to the agents is bound to `wildcard_address`.
+    pub(crate) fn create_worker(
+        wildcard_address: SocketAddr,
         udp_idle_timeout: Duration,
-    ) -> io::Result<(Self, Waker)> {
+        metrics: Metrics,
+    ) -> io::Result<(Self, CommandSender)> {
         let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), Source::Stop.to_token())?;
-        let agent_socket =
-            bind_socket(get_wildcard_address(&listeners[0].forwarding.token.get_token()))?;
+        let waker = Arc::new(Waker::new(poll.registry(), Source::Commands.to_token())?);
+        let (sender, commands) = mpsc::channel();
+        let agent_socket = bind_socket(wildcard_address)?;
         request_coalescing(&agent_socket)?;
-        let listener_sources = (listeners.iter().enumerate())
-            .map(|(index, listener)| (listener.get_descriptor(), Source::Listener(index)));
-        for (descriptor, source) in
-            listener_sources.chain([(agent_socket.as_raw_fd(), Source::Agents)])
-        {
-            poll.registry().register(
-                &mut SourceFd(&descriptor),
-                source.to_token(),
-                Interest::READABLE,
-            )?;
-        }
         let worker = Self {
             poll,
-            clock: Clock::start(),
+            poll_schedule: PollSchedule::default(),
+            clock: &CLOCK,
             udp_idle_timeout,
             agent_bundler: Bundler::new(SendBatch::new(&agent_socket)?),
             agent_socket,
-            listeners,
+            commands,
+            metrics,
+            reported_session_count: 0,
+            listeners: Slab::new(),
+            shared_port: None,
+            removal_at: None,
             active_listeners: Vec::new(),
             table: SessionTable::default(),
             session_timers: Timers::default(),
@@ -175,12 +197,14 @@ impl Worker {
             segment_buffer: Box::new([0; SEGMENT_BYTES]),
             stop_deadline: None,
         };
-        Ok((worker, waker))
+        worker.register_socket(worker.agent_socket.as_raw_fd(), Source::Agents)?;
+        Ok((worker, CommandSender { sender, waker }))
     }
 
     pub(crate) fn run_event_loop(mut self) {
         let mut events = Events::with_capacity(1024);
         loop {
+            self.forward_updates_until_next_poll();
             match self.poll.poll(&mut events, self.get_timeout()) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result.expect("epoll_wait has no other error for a valid descriptor"),
@@ -195,16 +219,10 @@ impl Worker {
             sources.dedup();
             sources.retain(|&source| self.read_source(now, source));
             self.readable_sources = sources;
-
-            // The updates for the clients of one listener share a system call.
-            let SessionTable { queued_keys, sessions, .. } = &mut self.table;
-            queued_keys.sort_unstable_by_key(|&key| sessions[key].listener_index);
-            while let Some(key) = self.table.queued_keys.pop() {
-                self.drive_session(now, key);
-            }
-            self.agent_bundler.flush_bundles();
-            self.agent_bundler.sink.flush_packets();
-            self.flush_listeners(now);
+            self.drive_queued_sessions(now);
+            self.poll_schedule.record_poll(now);
+            self.remove_retired_listeners(now);
+            self.report_session_count();
             if self
                 .stop_deadline
                 .is_some_and(|deadline| deadline <= now || self.table.sessions.is_empty())
@@ -214,10 +232,60 @@ impl Worker {
         }
     }
 
+    /// Serves only the socket of the agents for as long as the schedule lets all else wait.
+    fn forward_updates_until_next_poll(&mut self) {
+        while self.readable_sources.is_empty()
+            && let Some(poll_at) = self.poll_schedule.get_next_poll()
+            && wait_until_readable(&self.agent_socket, poll_at - self.clock.read_time())
+        {
+            let now = self.clock.read_time();
+            if self.read_source(now, Source::Agents) {
+                self.readable_sources.push(Source::Agents);
+            }
+            self.drive_queued_sessions(now);
+        }
+    }
+
+    fn drive_queued_sessions(&mut self, now: HostTime) {
+        // The updates for the clients of one listener share a system call.
+        let SessionTable { queued_keys, sessions, .. } = &mut self.table;
+        queued_keys.sort_unstable_by_key(|&key| sessions[key].listener_index);
+        while let Some(key) = self.table.queued_keys.pop() {
+            self.drive_session(now, key);
+        }
+        self.flush_listeners(now);
+        self.agent_bundler.flush_bundles();
+        self.agent_bundler.sink.flush_packets();
+    }
+
+    fn report_session_count(&mut self) {
+        let session_count = self.table.sessions.len();
+        let previous_count = std::mem::replace(&mut self.reported_session_count, session_count);
+        if session_count != previous_count {
+            self.metrics.sessions.inc_by(session_count as i64 - previous_count as i64);
+        }
+    }
+
+    fn count_datagrams(&mut self, datagram_count: usize, accepted_count: usize) {
+        self.poll_schedule.record_datagrams(datagram_count);
+        self.metrics.received_datagrams.inc_by(datagram_count as u64);
+        if accepted_count < datagram_count {
+            self.metrics.refused_datagrams.inc_by((datagram_count - accepted_count) as u64);
+        }
+    }
+
     fn flush_listeners(&mut self, now: HostTime) {
         for index in self.active_listeners.drain(..) {
             let Some(listener) = self.listeners[index].get_udp_listener() else { continue };
             listener.batch.flush_packets();
+            let counters = listener.batch.take_counters();
+            if counters != Default::default() {
+                self.metrics.sent_datagrams.inc_by(counters.sent_packet_count);
+                self.metrics.unsent_datagrams.inc_by(counters.dropped_packet_count);
+            }
+            if let count @ 1.. = std::mem::take(&mut listener.limited_update_count) {
+                self.metrics.limited_datagrams.inc_by(count);
+            }
             let token = Source::Listener(index).to_token();
             if let Some(read_at) = listener.apply_input_schedule(now, self.poll.registry(), token) {
                 self.listener_timers.set_deadline(index, read_at);
@@ -230,13 +298,14 @@ impl Worker {
             return Some(Duration::ZERO);
         }
         let scans = [&self.session_timers, &self.listener_timers].map(Timers::get_next_scan);
-        let deadlines = scans.into_iter().chain([self.retry_at, self.stop_deadline]);
+        let deadlines =
+            scans.into_iter().chain([self.retry_at, self.removal_at, self.stop_deadline]);
         deadlines.flatten().min().map(|deadline| deadline - self.clock.read_time())
     }
 
     fn handle_event(&mut self, now: HostTime, event: &mio::event::Event) {
         match Source::from_token(event.token()) {
-            Source::Stop => self.close_sessions(now),
+            Source::Commands => self.handle_commands(now),
             Source::Session(key) => {
                 if let Some(Session { peer: Peer::Tcp(peer), .. }) = self.table.queue_session(key) {
                     peer.note_readiness(event);
@@ -271,7 +340,15 @@ impl Worker {
             Source::Agents => {
                 read_batches(MAX_AGENT_BATCH_COUNT, || self.receive_agent_packets(now))
             }
-            Source::Listener(index) if self.stop_deadline.is_none() => {
+            _ if self.stop_deadline.is_some() => Ok(false),
+            // It stands for many listeners.
+            Source::SharedPort => {
+                read_batches(MAX_AGENT_BATCH_COUNT, || self.receive_routed_datagrams(now))
+            }
+            // The timer of a removed listener may fire for the one that has its index now.
+            Source::Listener(index)
+                if self.listeners.get(index).is_some_and(Listener::has_own_input) =>
+            {
                 match self.listeners[index].socket {
                     ListenerSocket::Udp(_) => read_batches(MAX_LISTENER_BATCH_COUNT, || {
                         self.receive_local_datagrams(now, index)
@@ -301,7 +378,7 @@ impl Worker {
                 .filter_map(|id| self.table.keys_by_id.get(&id))
                 .take(MAX_PREFETCHED_SESSION_COUNT),
         );
-        self.table.prefetch_sessions(&self.batch_keys);
+        self.table.prefetch_sessions(&self.batch_keys, Connection::prefetch_update_buffers);
         for (path, packet) in self.agent_packets.get_player_packets() {
             if let Some(&key) =
                 get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
@@ -322,24 +399,13 @@ impl Worker {
         let sources = self.local_datagrams.get_packets().map(|(path, _)| path.remote_address);
         self.batch_keys.clear();
         self.batch_keys.extend(sources.filter_map(|source| udp_listener.sessions.get(&source)));
-        self.table.prefetch_sessions(&self.batch_keys);
+        self.table.prefetch_sessions(&self.batch_keys, Connection::prefetch_input_buffers);
+        let mut accepted_count = 0;
         for (path, payload) in self.local_datagrams.get_packets() {
-            let source = path.remote_address;
-            if let Some(session) = self.table.find_udp_session(now, (index, listener), source)
-                && let Peer::Udp(peer) = &mut session.peer
-                && let Some(udp_listener) = listener.get_udp_listener()
-            {
-                peer.last_input_at = now;
-                peer.local_ip = path.local_ip;
-                let (connection, total_bytes) =
-                    (&mut session.connection, &mut udp_listener.queued_input_bytes);
-                if let Err(error) =
-                    peer.input_queue.push_datagram(now, payload, connection, total_bytes)
-                {
-                    tracing::debug!(client = %source, %error, "dropped a datagram of a local client");
-                }
-            }
+            accepted_count +=
+                usize::from(self.table.push_datagram(now, (index, listener), path, None, payload));
         }
+        self.count_datagrams(datagram_count, accepted_count);
         Ok(datagram_count)
     }
 
@@ -369,7 +435,7 @@ impl Worker {
             && now - accepted_at < MAX_ACCEPT_DELAY
             && (has_closing_session
                 || now - accepted_at < CLOSE_DETECTION_DELAY
-                || token.request_room(port))
+                || token.request_eviction(port))
         {
             listener.arrival_times.resize(count_queued_connections(tcp_listener).unwrap_or(0), now);
             listener.waiting_client = Some((stream, source, accepted_at));
@@ -416,7 +482,7 @@ impl Worker {
             && session.connection.get_disconnect_reason()
                 == Some(&DisconnectReason::Closed(CloseReason::MatchFull))
         {
-            self.table.make_room_in_full_match(now, listener);
+            self.table.evict_from_full_match(now, listener);
         }
         let session = &mut self.table.sessions[key];
         session.publish_state(now);
@@ -440,95 +506,12 @@ impl Worker {
         self.table.keys_by_id.remove(&session.connection.get_session_id());
         if let Some(listener) = self.listeners[session.listener_index].get_udp_listener() {
             listener.sessions.remove(&session.source);
+            session.peer.get_routing_token().map(|token| listener.routed_sessions.remove(&token));
         }
-    }
-}
-
-#[cfg(test)]
-mod admission_tests;
-
-#[cfg(test)]
-mod tests {
-    use understudy_client::{ConnectToken, Port};
-
-    use super::*;
-    use crate::admission::{CLOSING_TIMEOUT, EVICTION_SILENCE};
-    use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
-    use crate::{Forwarding, SharedToken};
-
-    #[test]
-    fn a_closing_session_of_another_worker_delays_the_eviction_of_a_silent_client() {
-        let listen_address = ([127, 0, 0, 1], 0).into();
-        let other_port = Port { number: 2, ..TCP_PORT };
-        let token = SharedToken::new(ConnectToken {
-            ports: vec![UDP_PORT, TCP_PORT, other_port],
-            ..create_token(1, 1, 2)
-        });
-        let [(mut udp_worker, _), (mut old_worker, _), (mut worker, address)] =
-            [UDP_PORT, TCP_PORT, other_port].map(|port| {
-                let forwarding = Forwarding { listen_address, port, token: token.clone() };
-                let (listener, address) = Listener::bind_socket(forwarding).unwrap();
-                (Worker::new(vec![listener], Duration::MAX).unwrap().0, address)
-            });
-        let (start, listener) = (HostTime(0), &mut udp_worker.listeners[0]);
-        let udp_session =
-            udp_worker.table.find_udp_session(start, (0, listener), listen_address).unwrap();
-        let now = start + EVICTION_SILENCE;
-        udp_session.publish_state(now);
-        old_worker.table.add_session(now, (0, &old_worker.listeners[0]), address, Peer::Detached);
-        let _client = std::net::TcpStream::connect(address).unwrap();
-        while worker.listeners[0].waiting_client.is_none() {
-            worker.accept_connection(now, 0).unwrap();
+        if session.connection.get_disconnect_reason()
+            == Some(&DisconnectReason::Closed(CloseReason::Replaced))
+        {
+            self.metrics.replaced_sessions.inc();
         }
-        for delay in [CLOSE_DETECTION_DELAY, CLOSING_TIMEOUT / 2, CLOSING_TIMEOUT * 3 / 2] {
-            old_worker.drive_session(now + delay, 0);
-            worker.accept_connection(now + delay, 0).unwrap();
-            udp_session.fulfill_offer(now + delay);
-            assert_eq!(
-                udp_session.connection.accepts_inputs(),
-                delay < CLOSING_TIMEOUT,
-                "{delay:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn forwards_a_burst_of_datagrams_that_exceeds_the_window() {
-        const DATAGRAM_COUNT: u64 = 400;
-        let (now, listen_address) = (HostTime(0), ([127, 0, 0, 1], 0).into());
-        let token = SharedToken::new(create_token(1, 1, 2));
-        let (listener, address) =
-            Listener::bind_socket(Forwarding { listen_address, port: UDP_PORT, token }).unwrap();
-        let (mut worker, _waker) = Worker::new(vec![listener], Duration::MAX).unwrap();
-        let client = UdpSocket::bind(listen_address).unwrap();
-        for _ in 0..DATAGRAM_COUNT {
-            client.send_to(&[0; 1_000], address).unwrap();
-            while worker.receive_local_datagrams(now, 0).unwrap() == 0 {}
-        }
-        // A new connection stands for one whose window has opened.
-        let (connection, _) = worker.listeners[0].create_connection(now, address.ip()).unwrap();
-        let mut full_connection =
-            std::mem::replace(&mut worker.table.sessions[0].connection, connection);
-        worker.drive_session(now, 0);
-        let connections = [&mut full_connection, &mut worker.table.sessions[0].connection];
-        let input_counts = connections.map(|it| it.send_input(&[]).unwrap() - 1);
-        assert_eq!(input_counts.iter().sum::<u64>(), DATAGRAM_COUNT);
-    }
-
-    #[test]
-    fn a_session_with_unacknowledged_inputs_leaves_before_the_worker_stops() {
-        let (now, listen_address) = (HostTime(0), ([127, 0, 0, 1], 0).into());
-        let token = SharedToken::new(create_token(1, 1, 1));
-        let forwarding = Forwarding { listen_address, port: UDP_PORT, token };
-        let (listener, _) = Listener::bind_socket(forwarding).unwrap();
-        let (mut worker, _waker) = Worker::new(vec![listener], Duration::MAX).unwrap();
-        let session =
-            worker.table.find_udp_session(now, (0, &mut worker.listeners[0]), listen_address);
-        session.unwrap().connection.send_input(b"unread").unwrap();
-        worker.close_sessions(now);
-        let connection = &mut worker.table.sessions[0].connection;
-        let last_time = HostTime(worker.stop_deadline.unwrap().0 - 1);
-        connection.poll_transmit(last_time, &mut worker.packet_buffer);
-        assert!(connection.get_disconnect_reason().is_some());
     }
 }

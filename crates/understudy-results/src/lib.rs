@@ -12,6 +12,6 @@ pub use self::messages::{
     Archive, ArchiveOrigin, ByteRanges, Export, Inventory, Order, Stream, StreamInventory,
 };
 pub use self::reconciler::{
-    Candidate, Cluster, Goal, HostError, Survey, Task, list_holders, reconcile_copies,
+    Candidate, Cluster, Goal, HostError, StreamEnd, Survey, Task, list_holders, reconcile_copies,
 };
 pub use self::store::{ArchiveWriter, DigestWriter, MAX_READ_BYTES, MatchCopy, Store};

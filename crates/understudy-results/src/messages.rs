@@ -1,7 +1,7 @@
 //! What hosts tell each other about their copies of the results of one match.
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::records::ResultDigest;
 
 /// A set of offsets in a [`Stream`].
@@ -106,6 +106,8 @@ pub struct Inventory {
     pub is_partial: bool,
     /// Whether a member of the match runs on the host.
     pub has_member: bool,
+    /// Present if that member is the primary of this epoch, and `streams` have the lengths of all released output.
+    pub primary_epoch: Option<Epoch>,
     /// Whether the host is being drained, and so may be retired with its copy.
     pub is_draining: bool,
     /// Whether the agent is of the previous release. It takes no orders, and does not report its archives.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::{Errno, ThreadId};
+use understudy_kernel::{Errno, ProcessId, ThreadId};
 use understudy_protocol::log::RecordHeader;
 use understudy_protocol::time::GuestTime;
 
@@ -21,8 +21,10 @@ pub const MIN_SLEEP_NANOSECONDS: u64 = 50_000;
 pub enum ClockKind {
     Monotonic,
     Wall,
-    /// The CPU time of the process.
+    /// The CPU time of all processes.
     Cpu,
+    /// The CPU time of a process. In the result of [`Self::from_id`], 0 stands for the caller.
+    ProcessCpu(ProcessId),
     /// The CPU time of a thread.
     ThreadCpu(ThreadId),
 }
@@ -40,12 +42,12 @@ impl ClockKind {
             | libc::CLOCK_MONOTONIC_COARSE
             | libc::CLOCK_BOOTTIME
             | libc::CLOCK_BOOTTIME_ALARM => Ok(Self::Monotonic),
-            libc::CLOCK_PROCESS_CPUTIME_ID => Ok(Self::Cpu),
+            libc::CLOCK_PROCESS_CPUTIME_ID => Ok(Self::ProcessCpu(0)),
             libc::CLOCK_THREAD_CPUTIME_ID => Ok(Self::ThreadCpu(caller)),
             // A negative id names a CPU clock, or with 3 a descriptor. Bit 2 selects a thread, and the
             // higher bits are the complement of its id.
             id if id < 0 && id & 3 != 3 => Ok(match (id & 4 != 0, !(id >> 3) as ThreadId) {
-                (false, _) => Self::Cpu,
+                (false, process) => Self::ProcessCpu(process),
                 (true, 0) => Self::ThreadCpu(caller),
                 (true, thread) => Self::ThreadCpu(thread),
             }),
@@ -54,7 +56,7 @@ impl ClockKind {
     }
 
     pub fn counts_cpu_time(self) -> bool {
-        matches!(self, Self::Cpu | Self::ThreadCpu(_))
+        matches!(self, Self::Cpu | Self::ProcessCpu(_) | Self::ThreadCpu(_))
     }
 }
 
@@ -84,9 +86,17 @@ pub struct Clock {
     running_thread: (ThreadId, u64),
     /// The CPU times of the other threads. The entry of the running thread is outdated.
     thread_times: BTreeMap<ThreadId, u64>,
+    /// The same for processes.
+    running_process: (ProcessId, u64),
+    process_times: BTreeMap<ProcessId, u64>,
 }
 
 impl Clock {
+    /// Creates the clocks of a match whose first process is `id`.
+    pub fn new(id: ProcessId) -> Self {
+        Self { running_process: (id, 0), ..Self::default() }
+    }
+
     /// Takes the samples of a new record.
     pub fn begin_step(&mut self, header: &RecordHeader) {
         let last_wall_time = self.get_value(ClockKind::Wall);
@@ -117,6 +127,8 @@ impl Clock {
             ClockKind::Monotonic => self.now.0,
             ClockKind::Wall => self.now.0.wrapping_add(self.wall_offset),
             ClockKind::Cpu => self.cpu_nanoseconds,
+            ClockKind::ProcessCpu(id) if id == self.running_process.0 => self.running_process.1,
+            ClockKind::ProcessCpu(id) => self.process_times.get(&id).copied().unwrap_or(0),
             ClockKind::ThreadCpu(id) if id == self.running_thread.0 => self.running_thread.1,
             ClockKind::ThreadCpu(id) => self.thread_times.get(&id).copied().unwrap_or(0),
         }
@@ -128,9 +140,10 @@ impl Clock {
         self.add_computation(Some(self.running_thread.0), nanoseconds);
     }
 
-    /// Advances only the CPU clocks of the process and of `thread`.
+    /// Advances only the CPU clocks of the match, of the running process and of `thread`.
     pub fn add_computation(&mut self, thread: Option<ThreadId>, nanoseconds: u64) {
         self.cpu_nanoseconds = self.cpu_nanoseconds.saturating_add(nanoseconds);
+        self.running_process.1 = self.running_process.1.saturating_add(nanoseconds);
         let thread_time = match thread {
             Some(id) if id == self.running_thread.0 => &mut self.running_thread.1,
             Some(id) => self.thread_times.entry(id).or_default(),
@@ -148,6 +161,20 @@ impl Clock {
         let next = (id, self.get_value(ClockKind::ThreadCpu(id)));
         let (previous_id, nanoseconds) = std::mem::replace(&mut self.running_thread, next);
         self.thread_times.insert(previous_id, nanoseconds);
+    }
+
+    /// Charges later costs to the process `id`.
+    pub fn switch_process(&mut self, id: ProcessId) {
+        if id != self.running_process.0 {
+            let next = (id, self.get_value(ClockKind::ProcessCpu(id)));
+            let (previous_id, nanoseconds) = std::mem::replace(&mut self.running_process, next);
+            self.process_times.insert(previous_id, nanoseconds);
+        }
+    }
+
+    /// Drops the CPU clock of the process `id`, which is not the running one.
+    pub fn remove_process(&mut self, id: ProcessId) {
+        self.process_times.remove(&id);
     }
 
     /// Drops the CPU clocks of the threads for which `is_live` is false.

@@ -1,7 +1,6 @@
 //! The step loop: applies the events of a record, then runs threads until all of them wait.
 
-use understudy_kernel::identity::PARENT_PROCESS_ID;
-use understudy_kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
+use understudy_kernel::{AGONES_THREAD_ID, Kernel, MAX_SYSCALL_OUTPUT_BYTES, Termination};
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::computation::SliceUpdate;
 use understudy_protocol::files::FileRequest;
@@ -45,6 +44,12 @@ pub struct Executor<'a> {
     pub slice_count: u64,
     /// Whether the step has an update for a player.
     pub has_update: bool,
+    /// Whether it has counted as a tick.
+    pub has_tick: bool,
+    /// Whether the tick waits for none of the threads that have used up a slice in it.
+    pub is_background: bool,
+    /// The next timer when the current thread was selected.
+    pub next_timer: Option<GuestTime>,
     /// What this host has measured of the slices in the step.
     pub slice_update: SliceUpdate,
 }
@@ -79,12 +84,21 @@ impl<'a> Executor<'a> {
             was_preempted: false,
             slice_count: 0,
             has_update: false,
+            has_tick: false,
+            is_background: true,
+            next_timer: None,
             slice_update: SliceUpdate::default(),
         }
     }
 
     pub fn get_kernel(&mut self) -> &mut Kernel {
         self.kernel.as_deref_mut().expect("the kernel does not call itself")
+    }
+
+    /// Returns whether an input or a timer descriptor could wake a blocked thread.
+    pub fn has_external_wake_source(&self) -> bool {
+        let kernel = self.kernel.as_deref().expect("the kernel does not call itself");
+        kernel.wakes_on_input() || kernel.wakes_on_timer()
     }
 
     /// Calls the kernel with the executor as its guest.
@@ -100,6 +114,7 @@ impl<'a> Executor<'a> {
         let mut wants_memory_digest = false;
         if self.task.exit_status.is_none() {
             self.profiler.begin_step();
+            self.task.threads.running_origin = None;
             self.evaluate_sample(&record.header);
             if std::mem::take(&mut self.task.start_up.is_sample_requested)
                 && self.task.machine_version == MachineVersion::First
@@ -117,9 +132,11 @@ impl<'a> Executor<'a> {
             let wall_offset = self.task.clock.get_wall_offset();
             self.get_kernel().follow_wall_clock(wall_offset);
             self.get_kernel().advance_time(now);
+            self.get_kernel().prefetch_players(record.get_event_byte_count());
             for event in record.iterate_events() {
                 match event? {
                     Event::DigestMemory => wants_memory_digest = true,
+                    Event::Recording => self.task.is_recorded = true,
                     Event::StartUp => self.task.start_up.is_active = true,
                     Event::CostUpdate(update) => self.apply_cost_update(&update),
                     Event::SliceUpdate(update) => self.apply_slice_update(update),
@@ -150,6 +167,8 @@ impl<'a> Executor<'a> {
             status.measurement = self.finish_computation(record.header.is_late, &status);
             status.measurement.slice_update = self.finish_slices();
             status.measurement.slice_count = self.slice_count;
+            status.measurement.is_background =
+                self.slice_count > 0 && self.is_background && !self.has_update;
         }
         status.file_request = self.file_request;
         status.wants_clock_sample = self.task.start_up.is_sample_requested;
@@ -160,7 +179,9 @@ impl<'a> Executor<'a> {
 
     fn receive_signal(&mut self, signal: i32) {
         if (1..=MAX_SIGNAL).contains(&signal) {
-            let record = SignalRecord::new(signal, libc::SI_USER, PARENT_PROCESS_ID.into(), 0);
+            self.select_process(self.task.first_process_id);
+            let record =
+                SignalRecord::new(signal, libc::SI_USER, self.task.process.parent_id.into(), 0);
             // A full signal queue loses the signal, as it does for `kill` on Linux.
             let _ = self.send_signal(record, None);
         }
@@ -185,6 +206,9 @@ impl<'a> Executor<'a> {
                 return RunEnd::Interrupted { next_timer: Some(now) };
             }
             let next_timer = self.wake_threads();
+            if self.task.exit_status.is_some() {
+                return RunEnd::Exited;
+            }
             if self.task.threads.can_progress() {
                 let is_too_far_ahead = self.is_too_far_ahead(now);
                 if is_too_far_ahead && self.slice_count == 0 {
@@ -192,11 +216,13 @@ impl<'a> Executor<'a> {
                     self.task.computation.sample_deferred_computation();
                     return RunEnd::Interrupted { next_timer: Some(now) };
                 }
-                let resumes_slice = self.task.threads.select_thread();
+                let previous_id = self.task.clock.get_running_thread();
+                let resumes_slice = self.task.threads.select_thread(now, previous_id);
                 if is_too_far_ahead || self.should_end_between_slices(resumes_slice, next_timer) {
                     let wakes_on_input = self.get_kernel().wakes_on_input();
                     return RunEnd::BetweenSlices { next_timer, wakes_on_input };
                 }
+                self.next_timer = next_timer;
                 self.run_current_thread();
                 continue;
             }
@@ -246,28 +272,42 @@ impl<'a> Executor<'a> {
             self.get_kernel().notify_signal_pending();
         }
         while let Some(id) = self.get_kernel().pop_woken_thread() {
+            if id == AGONES_THREAD_ID {
+                return self.run_agones_server();
+            }
             self.task.threads.wake_thread(id);
         }
         next_timer
     }
 
+    /// Runs the woken SDK server, and continues [`Self::wake_threads`] unless that ends the match.
+    #[cold]
+    fn run_agones_server(&mut self) -> Option<GuestTime> {
+        match self.call_kernel(|kernel, guest| kernel.run_agones_server(guest)) {
+            Some(Termination::Signal(signal)) => self.receive_signal(signal.into()),
+            Some(Termination::Abort(reason)) => self.abort_process(reason),
+            None => {}
+        }
+        if self.task.exit_status.is_some() { None } else { self.wake_threads() }
+    }
+
     fn get_next_timer(&mut self) -> Option<GuestTime> {
         let timers = [
             self.get_kernel().get_next_timer(),
-            self.task.timers.get_next_expiry(&self.task.clock),
+            self.get_next_timer_expiry(),
             self.task.threads.get_next_wake_time(),
         ];
         timers.into_iter().flatten().min()
     }
 
-    /// Ends the program. Its memory stays, since it holds the written files.
-    pub fn exit_process(&mut self, status: ExitStatus) {
+    /// Ends all processes. Their memory stays, since it holds the written files.
+    pub fn end_match(&mut self, status: ExitStatus) {
         self.call_kernel(|kernel, guest| kernel.close_all_descriptors(guest));
         self.task.exit_status = Some(status);
     }
 
     pub fn abort_process(&mut self, reason: String) {
-        self.exit_process(ExitStatus::Aborted(reason));
+        self.end_match(ExitStatus::Aborted(reason));
     }
 
     /// Reports the first use of an unsupported `feature`.

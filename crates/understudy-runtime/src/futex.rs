@@ -1,13 +1,14 @@
 //! Futexes: wait queues, priority inheritance and robust lists.
 //!
-//! A match is one process, so the address identifies a futex. The exception is a process-shared futex in
-//! a shared view, which its file and offset identify. All threads have one priority,
+//! The space and the address identify a futex. The exception is a process-shared futex in shared
+//! memory, which its position there identifies. All threads have one priority,
 //! so a priority-inheritance futex is a lock that is handed over in first-in, first-out order.
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::{Errno, FileHandle, ThreadId};
 
 use crate::executor::Executor;
+use crate::memory::SpaceId;
 
 pub const ANY_BITS: u32 = u32::MAX;
 
@@ -20,9 +21,18 @@ const MAX_ROBUST_ENTRY_COUNT: usize = 2_048;
 /// The identity of a futex.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FutexKey {
+    space_id: SpaceId,
     address: u64,
-    /// The file and offset of a process-shared futex in a shared view.
-    file_position: Option<(FileHandle, u64)>,
+    /// The position of a process-shared futex in memory that other addresses may show.
+    shared_position: Option<SharedPosition>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum SharedPosition {
+    /// An offset in the file of a shared view.
+    File(FileHandle, u64),
+    /// An offset in the memory of aliases, for an anonymous mapping that a child has inherited.
+    Alias(u64),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -34,9 +44,9 @@ struct Waiter {
 
 impl Waiter {
     fn matches_key(&self, key: FutexKey) -> bool {
-        match self.key.file_position {
-            None => self.key.address == key.address,
-            position => position == key.file_position,
+        match self.key.shared_position {
+            None => (self.key.space_id, self.key.address) == (key.space_id, key.address),
+            position => position == key.shared_position,
         }
     }
 }
@@ -77,13 +87,30 @@ impl Executor<'_> {
     pub fn get_futex_key(&mut self, address: u64, is_shared: bool) -> FutexKey {
         let addresses = address..address.saturating_add(1);
         let view = is_shared.then(|| self.get_kernel().find_view(addresses)).flatten();
-        let file_position = view.filter(|view| view.is_shared).map(|view| (view.file, view.offset));
-        FutexKey { address, file_position }
+        let shared_position = match view {
+            Some(view) => view.is_shared.then_some(SharedPosition::File(view.file, view.offset)),
+            None if is_shared && self.task.has_created_process => {
+                self.memory.find_alias_offset(address).map(SharedPosition::Alias)
+            }
+            None => None,
+        };
+        FutexKey { space_id: self.get_space_id(), address, shared_position }
+    }
+
+    /// Lets a new child wake the threads that already wait in memory that it has inherited. Its own is resident.
+    pub fn share_futex_waiters(&mut self, parent_space_id: SpaceId) {
+        for Waiter { key, .. } in &mut self.task.futexes.0 {
+            if key.space_id == parent_space_id && key.shared_position.is_none() {
+                key.shared_position =
+                    self.memory.find_alias_offset(key.address).map(SharedPosition::Alias);
+            }
+        }
     }
 
     /// Returns the key for waking `address`, with a view lookup only if a waiter needs it.
     fn get_wake_key(&mut self, address: u64) -> FutexKey {
-        let is_shared = self.task.futexes.0.iter().any(|waiter| waiter.key.file_position.is_some());
+        let is_shared =
+            self.task.futexes.0.iter().any(|waiter| waiter.key.shared_position.is_some());
         self.get_futex_key(address, is_shared)
     }
 
@@ -141,9 +168,18 @@ impl Executor<'_> {
         self.memory.write_value(address, owner | WAITERS_BIT | flags)
     }
 
-    /// Releases the robust mutexes of the current thread, which is exiting.
-    pub fn release_robust_futexes(&mut self) -> Result<(), Errno> {
-        let head = self.task.threads.get_current().robust_list;
+    /// Releases the robust mutexes of the thread `id`, which is exiting, and wakes the thread that joins it.
+    pub fn release_thread_futexes(&mut self, id: ThreadId) {
+        let Some(thread) = self.task.threads.find_thread(id) else { return };
+        let (head, address) = (thread.robust_list, thread.clear_child_tid);
+        // A bad address ends the walk of the robust list, and skips the clearing, as on Linux.
+        let _ = self.release_robust_futexes(id, head);
+        if self.memory.write_value(address, 0_u32).is_ok() {
+            self.wake_futex(address, ANY_BITS, 1);
+        }
+    }
+
+    fn release_robust_futexes(&mut self, id: ThreadId, head: u64) -> Result<(), Errno> {
         let Some([mut entry, offset, pending_entry]) =
             self.memory.read_optional::<[u64; 3]>(head)?
         else {
@@ -155,18 +191,22 @@ impl Executor<'_> {
             }
             let next_entry = self.memory.read_value(entry & !1)?;
             if entry != pending_entry {
-                self.release_robust_futex(entry, offset)?;
+                self.release_robust_futex(id, entry, offset)?;
             }
             entry = next_entry;
         }
-        if pending_entry != 0 { self.release_robust_futex(pending_entry, offset) } else { Ok(()) }
+        if pending_entry != 0 {
+            self.release_robust_futex(id, pending_entry, offset)
+        } else {
+            Ok(())
+        }
     }
 
     /// Bit 0 of `entry` marks a priority-inheritance futex.
-    fn release_robust_futex(&mut self, entry: u64, offset: u64) -> Result<(), Errno> {
+    fn release_robust_futex(&mut self, id: ThreadId, entry: u64, offset: u64) -> Result<(), Errno> {
         let address = (entry & !1).wrapping_add(offset);
         let value: u32 = self.memory.read_value(address)?;
-        if value & OWNER_MASK != self.task.threads.get_current_id() {
+        if value & OWNER_MASK != id {
             return Ok(());
         }
         if entry & 1 != 0 {

@@ -9,10 +9,11 @@ use std::os::unix::fs::FileExt;
 
 use rand_chacha::rand_core::Rng;
 use understudy_kernel::{
-    Errno, Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation,
+    Errno, Guest, Overcommit, ProcessFile, ProcessId, ProcessStatistics, SignalInformation,
 };
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
 
@@ -20,8 +21,10 @@ use crate::clock::ClockKind;
 use crate::cpu::description::format_processor;
 use crate::executor::Executor;
 use crate::memory::{
-    Backing, GUEST_END, Protection, Region, RegionKind, STORE_START, align_down, align_up,
+    Backing, GUEST_END, MATCH_SPACE_ID, Protection, Region, RegionKind, STORE_START, SpaceId,
+    align_down, align_up,
 };
+use crate::processes::ProcessState;
 use crate::signals::SignalRecord;
 use crate::snapshot::list_private_pages;
 
@@ -29,15 +32,29 @@ use crate::snapshot::list_private_pages;
 const MAPS_NAME_COLUMN: usize = 73;
 
 impl Guest for Executor<'_> {
-    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
-        self.memory.record_copy(buffer.len())?;
-        buffer.copy_from_slice(self.memory.get_bytes(address, buffer.len())?);
-        Ok(())
+    #[inline]
+    fn get_memory(&mut self, address: u64, length: usize) -> Result<&[u8], Errno> {
+        self.memory.record_copy(length)?;
+        self.memory.get_bytes(address, length)
     }
 
-    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
-        self.memory.record_copy(bytes.len())?;
-        self.memory.write_bytes(address, bytes)
+    #[inline]
+    fn get_memory_mut(&mut self, address: u64, length: usize) -> Result<&mut [u8], Errno> {
+        self.memory.record_copy(length)?;
+        self.memory.get_bytes_mut(address, length)
+    }
+
+    fn emit_update(
+        &mut self,
+        player: PlayerIndex,
+        address: u64,
+        length: usize,
+    ) -> Result<(), Errno> {
+        self.memory.record_copy(length)?;
+        let payload = self.memory.get_bytes(address, length)?;
+        encode_into(&Output::Update { player, payload }, self.outputs);
+        self.record_update();
+        Ok(())
     }
 
     fn read_mapping(&mut self, address: u64, buffer: &mut [u8]) {
@@ -149,22 +166,22 @@ impl Guest for Executor<'_> {
 
     fn emit_output(&mut self, output: &Output<'_>) {
         if matches!(output, Output::Update { .. }) {
-            self.has_update = true;
-            self.task.threads.tick_thread = Some(self.task.clock.get_running_thread());
+            self.record_update();
         }
         encode_into(output, self.outputs);
     }
 
-    fn raise_signal(&mut self, signal: i32) {
+    fn raise_signal(&mut self, signal: i32, user_id: u32) {
         let thread = self.task.threads.get_current_id();
-        self.send_signal(SignalRecord::from_process(signal, libc::SI_USER), Some(thread))
+        let source = u64::from(user_id) << 32 | u64::from(self.get_process_id());
+        self.send_signal(SignalRecord::new(signal, libc::SI_USER, source, 0), Some(thread))
             .expect("a standard signal for a live thread is never refused");
     }
 
     fn get_pending_signals(&self) -> u64 {
         match self.task.threads.has_runnable_thread() {
             true => self.get_pending_mask(),
-            false => self.task.signals.pending.get_mask(),
+            false => self.task.process.signals.pending.get_mask(),
         }
     }
 
@@ -178,15 +195,41 @@ impl Guest for Executor<'_> {
         })
     }
 
-    fn get_process_statistics(&self) -> ProcessStatistics {
-        let regions = self.memory.iterate_regions();
-        ProcessStatistics {
-            thread_ids: self.task.threads.iterate_threads().map(|thread| thread.id).collect(),
-            virtual_bytes: regions.map(|region| region.end - region.start).sum(),
-            resident_bytes: self.memory.get_committed_bytes(),
-            cpu_nanoseconds: self.task.clock.get_value(ClockKind::Cpu),
-            stack_start: self.task.image.stack.stack_pointer,
-        }
+    fn get_committed_bytes(&self) -> u64 {
+        self.memory.get_committed_bytes()
+    }
+
+    fn get_cpu_time(&self) -> u64 {
+        self.task.clock.get_value(ClockKind::Cpu)
+    }
+
+    fn get_process_statistics(&self, id: ProcessId) -> Option<ProcessStatistics> {
+        let (process, threads) = (self.task.process.get(id)?, &self.task.threads);
+        let mut statistics = ProcessStatistics {
+            name: process.zombie_name,
+            state: 'Z',
+            parent_id: process.parent_id,
+            group_id: process.group_id,
+            session_id: process.session_id,
+            thread_ids: threads.iterate_process_threads(id).map(|thread| thread.id).collect(),
+            cpu_nanoseconds: self.task.clock.get_value(ClockKind::ProcessCpu(id)),
+            children_cpu_nanoseconds: process.children_cpu_nanoseconds,
+            start_time: process.start_time,
+            ..ProcessStatistics::default()
+        };
+        let Some(space_id) = self.find_space_id(id) else { return Some(statistics) };
+        let main_thread = threads.iterate_threads().find(|thread| thread.id == id);
+        statistics.name = main_thread.map_or([0; 16], |thread| thread.name);
+        statistics.state = match threads.iterate_runnable_threads().any(|it| it.process_id == id) {
+            _ if process.state == ProcessState::Stopped => 'T',
+            true => 'R',
+            false => 'S',
+        };
+        statistics.virtual_bytes =
+            self.list_visible_regions(space_id).iter().map(|it| it.end - it.start).sum();
+        statistics.resident_bytes = self.count_resident_bytes(space_id);
+        statistics.stack_start = self.task.space.get(space_id)?.image.stack.stack_pointer;
+        Some(statistics)
     }
 
     fn get_thread_cpu_time(&self, thread: u32) -> u64 {
@@ -197,22 +240,58 @@ impl Guest for Executor<'_> {
         self.task.threads.find_thread(thread).map(|thread| &mut thread.name)
     }
 
-    fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8> {
-        let read_range = |range: &Range<u64>| {
-            let bytes = self.memory.get_bytes(range.start, (range.end - range.start) as usize);
-            bytes.unwrap_or_default().to_vec()
-        };
-        let stack = &self.task.image.stack;
+    fn read_process_file(&mut self, id: ProcessId, file: ProcessFile) -> Vec<u8> {
+        let Some(space_id) = self.find_space_id(id) else { return Vec::new() };
+        let read_range = |range: &Range<u64>| self.memory.read_space(space_id, range.clone());
+        let stack = &self.task.space.get(space_id).expect("a live process has a space").image.stack;
         match file {
-            ProcessFile::Maps => self.memory.iterate_regions().flat_map(format_region).collect(),
+            ProcessFile::Maps => {
+                self.list_visible_regions(space_id).iter().flat_map(format_region).collect()
+            }
             ProcessFile::DetailedMaps => {
-                self.memory.iterate_regions().flat_map(format_region_details).collect()
+                self.list_visible_regions(space_id).iter().flat_map(format_region_details).collect()
             }
             ProcessFile::Processor => format_processor(self.task.machine_version).into(),
-            ProcessFile::Limits => self.task.attributes.format_limits().into(),
+            ProcessFile::Limits => self
+                .task
+                .process
+                .get(id)
+                .map(|it| it.attributes.format_limits().into())
+                .unwrap_or_default(),
             ProcessFile::CommandLine => read_range(&stack.arguments),
             ProcessFile::Environment => read_range(&stack.environment),
             ProcessFile::AuxiliaryVector => read_range(&stack.auxiliary_vector),
+        }
+    }
+}
+
+impl Executor<'_> {
+    /// Returns the space of the process `id`, unless that has exited.
+    fn find_space_id(&self, id: ProcessId) -> Option<SpaceId> {
+        self.task
+            .process
+            .get(id)
+            .filter(|it| it.state != ProcessState::Zombie)
+            .map(|it| it.space_id)
+    }
+
+    /// Returns the regions that a process with the space `id` sees, at their guest addresses.
+    fn list_visible_regions(&self, id: SpaceId) -> Vec<Region> {
+        let regions =
+            self.memory.iterate_regions().filter(|it| [id, MATCH_SPACE_ID].contains(&it.space_id));
+        let mut regions: Vec<_> = regions.cloned().collect();
+        for region in &mut regions {
+            Range { start: region.start, end: region.end } = region.get_guest_range();
+        }
+        regions.sort_unstable_by_key(|region| region.start);
+        regions
+    }
+
+    /// Returns the resident size to report for the space `id`. That of the only one includes the written files.
+    pub fn count_resident_bytes(&self, id: SpaceId) -> u64 {
+        match self.task.space.get_count() {
+            1 => self.memory.get_committed_bytes(),
+            _ => self.memory.iterate_space(id).map(Region::get_committed_bytes).sum(),
         }
     }
 }

@@ -23,7 +23,9 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn replace_range(&mut self, region: Region) -> Result<(), Errno> {
+    fn replace_range(&mut self, mut region: Region) -> Result<(), Errno> {
+        self.claim_range(region.get_range())?;
+        region.space_id = self.get_space_id();
         // A refused mapping must leave the patches and shared files of its range in place.
         self.memory.check_capacity(region.get_range(), region.get_committed_bytes())?;
         self.release_range(region.get_range());
@@ -54,8 +56,13 @@ impl Executor<'_> {
     /// Prepares `range` for content that no scan has seen.
     pub fn release_code(&mut self, range: Range<u64>) {
         self.remove_patches(&range);
-        if self.memory.iterate_overlapping(range).any(|region| region.protection.is_executable()) {
-            self.task.code.traps = InstructionTraps::ALL;
+        // A write to a file also reaches the mappings of other processes.
+        for region in self.memory.iterate_overlapping(range) {
+            if region.protection.is_executable()
+                && let Some(space) = self.task.space.get_mut(region.space_id)
+            {
+                space.code.traps = InstructionTraps::ALL;
+            }
         }
     }
 
@@ -127,6 +134,7 @@ impl Executor<'_> {
             self.release_range(range.clone());
             return self.memory.unmap_range(range);
         }
+        self.claim_range(range.clone())?;
         self.memory.check_unmapping(range.clone())?;
         let is_retained = self.memory.is_retainable(range.clone())
             && self.get_kernel().retain_view(range.clone());
@@ -138,13 +146,19 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Unmaps `range`, which splits no region, whether it is parked or not.
+    pub fn remove_range(&mut self, range: Range<u64>) {
+        self.release_range(range.clone());
+        self.memory.unmap_range_unchecked(range);
+    }
+
     pub fn protect_range(
         &mut self,
         range: Range<u64>,
         protection: Protection,
     ) -> Result<(), Errno> {
         if protection.is_executable() {
-            self.task.code.traps = InstructionTraps::ALL;
+            self.task.space.code.traps = InstructionTraps::ALL;
         }
         self.remove_patches(&range);
         if !protection.is_writable() {

@@ -3,7 +3,10 @@
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
-use understudy_kernel::{FileHandle, IndexSource, Kernel, WrittenEntry};
+use understudy_kernel::identity::{INIT_PROCESS_ID, get_first_process_id};
+use understudy_kernel::{
+    FileHandle, IndexSource, Kernel, ProcessId, ProcessTable, Time, WrittenEntry,
+};
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, MachineVersion, Record};
@@ -12,19 +15,16 @@ use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
 
 use crate::clock::Clock;
-use crate::code::CodePatches;
+use crate::code::ScanCache;
 use crate::computation::Computation;
 use crate::computation::profiler::Profiler;
 use crate::cpu::cpuid::{HostCpu, get_host_cpu};
 use crate::executor::Executor;
 use crate::futex::Futexes;
-use crate::loader::Image;
 use crate::memory::{AddressSpace, ContentSource};
-use crate::signals::ProcessSignals;
+use crate::processes::{FIRST_SPACE_ID, GuestProcess, Space};
 use crate::start_up::StartUp;
-use crate::syscalls::Attributes;
 use crate::threads::Scheduler;
-use crate::timers::Timers;
 use crate::translator::Translator;
 
 /// The reason why a record cannot run or a state cannot resume.
@@ -54,11 +54,18 @@ pub struct Task {
     /// The program, until it is loaded. Loading takes a step for each file request.
     pub unloaded_program: Option<Box<ProgramSpec>>,
     pub machine_version: MachineVersion,
-    pub image: Image,
-    pub code: CodePatches,
+    /// Whether the log must replay, so that the CPU timer may preempt no thread.
+    pub is_recorded: bool,
+    /// The processes and their memory. Each table dereferences to the entry of the selected process.
+    pub process: ProcessTable<GuestProcess>,
+    pub space: ProcessTable<Space>,
+    /// The process that gets the stop signal, and whose exit ends the match.
+    pub first_process_id: ProcessId,
+    pub has_created_process: bool,
+    #[serde(skip)]
+    pub scan_cache: ScanCache,
     pub threads: Scheduler,
     pub futexes: Futexes,
-    pub signals: ProcessSignals,
     /// Whether the kernel has yet to learn of a signal that only a signal descriptor can take.
     pub has_new_blocked_signal: bool,
     pub clock: Clock,
@@ -66,9 +73,7 @@ pub struct Task {
     /// Whether the last step ended because the clock had run ahead of its sample.
     pub is_waiting_for_real_time: bool,
     pub start_up: StartUp,
-    pub timers: Timers,
     pub random: ChaCha20Rng,
-    pub attributes: Attributes,
     pub hang_timeout_seconds: u32,
     pub exit_status: Option<ExitStatus>,
     host_cpu: HostCpu,
@@ -99,9 +104,14 @@ impl Process {
         self.step
     }
 
-    /// Sets whether the next steps report their CPU time, which costs two syscalls a step or more.
+    /// Sets whether the next steps report their CPU time.
     pub fn set_profiling(&mut self, is_enabled: bool) {
         self.profiler.is_suspended = !is_enabled;
+    }
+
+    /// Keeps work that the runtime does between two steps out of their measurements.
+    pub fn record_other_work(&mut self) {
+        self.profiler.clock.record_other_work();
     }
 
     /// Runs `record` until every thread waits, and appends the encoded outputs to `outputs`.
@@ -148,23 +158,27 @@ impl Process {
         };
         let machine_version = record.get_machine_version();
         self.memory = AddressSpace::new(program.memory_limit_bytes, machine_version);
-        let kernel =
-            Kernel::new(&program, machine_version, record.header.time, record.header.wall_time);
+        let mut kernel = Kernel::new(&program, machine_version, record.header.wall_time);
+        let now = Time { monotonic: record.header.time, wall: record.header.wall_time };
+        kernel.start_agones_server(&program, now);
+        let id = get_first_process_id(&program);
+        let parent_id = if id == INIT_PROCESS_ID { 0 } else { INIT_PROCESS_ID };
         let task = Task {
             machine_version,
-            image: Image::default(),
-            code: CodePatches::default(),
+            is_recorded: false,
+            process: ProcessTable::new(id, GuestProcess::new(id, parent_id, record.header.time)),
+            space: ProcessTable::new(FIRST_SPACE_ID, Space::default()),
+            first_process_id: id,
+            has_created_process: false,
+            scan_cache: ScanCache::default(),
             threads: Scheduler::default(),
             futexes: Futexes::default(),
-            signals: ProcessSignals::default(),
             has_new_blocked_signal: false,
-            clock: Clock::default(),
+            clock: Clock::new(id),
             computation: Computation::new(machine_version),
             is_waiting_for_real_time: false,
             start_up: StartUp::default(),
-            timers: Timers::default(),
             random: ChaCha20Rng::from_seed(seed),
-            attributes: Attributes::default(),
             hang_timeout_seconds: program.hang_timeout_seconds,
             exit_status: None,
             host_cpu: get_host_cpu().clone(),

@@ -86,16 +86,16 @@ impl Executor<'_> {
     pub fn run_current_thread(&mut self) {
         self.apply_handoffs();
         self.switch_segment();
-        if self.task.computation.is_sample_requested() {
+        if self.task.computation.is_sample_requested() || !self.enter_current_process() {
             return;
         }
+        self.update_wake_origin();
         if let Some(wait) = self.task.threads.get_current_mut().wait.take() {
             self.task.threads.take_preemption();
             self.task.threads.record_progress();
             return self.resume_wait(wait);
         }
-        self.deliver_signals();
-        if self.task.exit_status.is_some() {
+        if !self.deliver_signals() {
             return;
         }
 
@@ -207,7 +207,7 @@ impl Executor<'_> {
 
     /// Timer ticks differ between replicas, so they change no state unless the thread is stopped.
     fn run_until_stop(&mut self) -> Stop {
-        cpu::set_instruction_traps(self.task.code.get_required_traps());
+        cpu::set_instruction_traps(self.task.space.code.get_required_traps());
         let is_translated = self.begin_run();
         let spin_length = self.task.threads.get_current_mut().spin_length.take();
         if let Some(stop) = spin_length.and_then(|length| self.repeat_spin(length)) {
@@ -254,7 +254,10 @@ impl Executor<'_> {
 
     /// Returns where the instruction of the current thread is, if a patch has moved it.
     fn find_moved_address(&self) -> Option<u64> {
-        self.task.code.find_moved_instruction(self.task.threads.get_current().context.registers.rip)
+        self.task
+            .space
+            .code
+            .find_moved_instruction(self.task.threads.get_current().context.registers.rip)
     }
 
     /// Prepares the current thread for single steps, if a patch has moved its instruction.
@@ -266,7 +269,8 @@ impl Executor<'_> {
 
     /// Returns whether no other thread and no timer can need a turn.
     pub fn is_thread_alone(&self) -> bool {
-        self.task.threads.get_thread_count() == 1 && !self.task.timers.has_armed_timer()
+        !self.has_competing_thread()
+            && !self.task.process.iterate_entries().any(|(_, it)| it.timers.has_armed_timer())
     }
 
     /// Returns why the match must end, if a thread has run for `seconds` of CPU time without a syscall.
@@ -399,7 +403,9 @@ impl Executor<'_> {
             return;
         }
         // A branch into a patched syscall site continues at the moved instruction.
-        if fault.signal != libc::SIGILL || self.task.code.find_moved_instruction(rip).is_none() {
+        if fault.signal != libc::SIGILL
+            || self.task.space.code.find_moved_instruction(rip).is_none()
+        {
             self.deliver_fault(self.normalize_fault(fault));
         }
     }

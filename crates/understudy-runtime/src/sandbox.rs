@@ -13,6 +13,7 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule, TargetArch,
 };
+use understudy_channel::SYS_FUTEX_WAIT;
 
 use crate::cpu::ARCH_SET_CPUID;
 use crate::snapshot::TRACKER_IOCTLS;
@@ -35,6 +36,7 @@ const UNRESTRICTED_SYSCALLS: &[i64] = &[
     libc::SYS_sendto,
     libc::SYS_write,
     libc::SYS_writev,
+    SYS_FUTEX_WAIT,
 ];
 
 /// The syscalls that Linux makes for a call into the vsyscall page. They raise `SIGSYS`, so that the
@@ -74,8 +76,14 @@ pub fn bind_to_agent() -> io::Result<()> {
 /// Makes every syscall that the runtime does not need fail with `EPERM`, irrevocably.
 pub fn confine_process() -> Result<(), Box<dyn Error>> {
     let private_wake = (libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG) as u64;
-    let advice = [libc::MADV_DONTNEED, libc::MADV_POPULATE_WRITE, libc::MADV_REMOVE]
-        .map(|advice| advice as u64);
+    let advice = [
+        libc::MADV_DONTNEED,
+        libc::MADV_HUGEPAGE,
+        libc::MADV_NOHUGEPAGE,
+        libc::MADV_POPULATE_WRITE,
+        libc::MADV_REMOVE,
+    ]
+    .map(|advice| advice as u64);
     let restricted_syscalls: [(i64, u8, &[u64]); 6] = [
         (libc::SYS_arch_prctl, 0, &[ARCH_SET_CPUID]),
         (libc::SYS_clock_gettime, 0, &[libc::CLOCK_THREAD_CPUTIME_ID as u64]),

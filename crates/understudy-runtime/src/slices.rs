@@ -14,6 +14,7 @@ use crate::executor::Executor;
 use crate::run::Stop;
 use crate::spin::{PollingStates, ProbeBackoff};
 use crate::threads::Preemption;
+use crate::tick_threads::{TickHistory, WakeOrigin};
 
 /// The CPU time for which the primary calibrates the count of each thread.
 const SLICE_NANOSECONDS: u64 = 2_000_000;
@@ -26,24 +27,35 @@ const SLICE_COST_NANOSECONDS: u64 = 250_000;
 /// The bound on a part of the slice of a thread that has polled under a lock.
 const MAX_POLLING_BRANCH_COUNT: u32 = 1_024;
 
+/// The branches that stand for a syscall, without the bytes that it copies or unmaps.
+const SYSCALL_BRANCH_COUNT: u64 = 64;
+/// Those bytes count as one branch. They may fault pages in, or be random, at 2 ns each.
+const SYSCALL_BYTES_PER_BRANCH: u64 = 8;
+/// The bound on the counted bytes of a freed range. A larger one may be mostly untouched, as the stack of a thread is.
+const MAX_FREED_BYTES: u64 = 512 << 10;
+/// A slice that would pass the next timer is shortened, but not below this time.
+const MIN_SLICE_NANOSECONDS: u64 = SLICE_NANOSECONDS / 4;
+
 /// The slices of a step in which no thread waits for an input or for a near timer.
 const MAX_STEP_SLICE_COUNT: u64 = 8;
 /// A timer is near unless that many times the slices of the step fit before it, which allows for a slow backup.
 const TIMER_DISTANCE_FACTOR: u64 = 4;
 
-/// A thread runs natively once it has blocked this often, and over this time, without using up a slice.
+/// A tick thread runs natively once it has blocked this often, and over this time, without using up a slice.
 const MIN_SHORT_RUN_COUNT: u32 = 128;
 const MIN_SHORT_PERIOD_NANOSECONDS: u64 = 10 * NANOSECONDS_PER_SECOND;
 /// Each time that a native thread is translated again, that period grows fourfold, up to this many times.
 const MAX_BACKOFF_COUNT: u32 = 4;
 
-/// The CPU time of a native run after which its thread is translated again, and that for the tick thread.
-const LONG_RUN_NANOSECONDS: u64 = 8_000_000;
-const LONG_TICK_NANOSECONDS: u64 = 50_000_000;
+/// The CPU time of a native run after which its thread is translated again.
+const LONG_RUN_NANOSECONDS: u64 = 50_000_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ThreadSlices {
-    is_native: bool,
+    /// Whether its runs have been short for long enough to be native.
+    has_short_runs: bool,
+    pub tick_history: TickHistory,
+    pub wake_origin: Option<WakeOrigin>,
     /// The consecutive short runs, and the end of the first.
     short_run_count: u32,
     first_short_run_time: GuestTime,
@@ -53,6 +65,8 @@ pub struct ThreadSlices {
     /// The rest of the current part of the slice, if one has begun, and the count of its later parts.
     pub remaining_count: Option<u64>,
     deferred_count: u32,
+    /// Whether the end of the slice has been probed for a spin. A probe that meets a syscall lets the thread run on.
+    has_probed: bool,
     pub probe_backoff: ProbeBackoff,
     pub polling_states: PollingStates,
     /// The slices since the last syscall or spin, and the CPU time of the thread after the first of them.
@@ -61,15 +75,18 @@ pub struct ThreadSlices {
 }
 
 impl ThreadSlices {
-    pub fn new(is_native: bool) -> Self {
+    pub fn new(has_short_runs: bool) -> Self {
         Self {
-            is_native,
+            has_short_runs,
+            tick_history: TickHistory::default(),
+            wake_origin: None,
             short_run_count: 0,
             first_short_run_time: GuestTime(0),
             backoff_count: 0,
             branch_count: INITIAL_BRANCH_COUNT,
             remaining_count: None,
             deferred_count: 0,
+            has_probed: false,
             probe_backoff: ProbeBackoff::default(),
             polling_states: PollingStates::default(),
             slice_count: 0,
@@ -79,13 +96,13 @@ impl ThreadSlices {
 
     /// Translates the thread from its next run on, until its runs have been short again.
     pub fn restart_translation(&mut self) {
-        (self.is_native, self.short_run_count) = (false, 0);
+        (self.has_short_runs, self.short_run_count) = (false, 0);
     }
 
     /// Records that the thread has kept others waiting.
     pub fn record_long_run(&mut self) {
         self.backoff_count =
-            (self.backoff_count + u32::from(self.is_native)).min(MAX_BACKOFF_COUNT);
+            (self.backoff_count + u32::from(self.has_short_runs)).min(MAX_BACKOFF_COUNT);
         self.restart_translation();
     }
 
@@ -98,7 +115,7 @@ impl ThreadSlices {
     /// Records that the thread blocks at `now`.
     pub fn record_block(&mut self, now: GuestTime) {
         (self.remaining_count, self.polling_states) = Default::default();
-        if self.is_native {
+        if self.has_short_runs {
             return;
         }
         if self.short_run_count == 0 {
@@ -106,7 +123,7 @@ impl ThreadSlices {
         }
         self.short_run_count = self.short_run_count.saturating_add(1);
         let min_period = MIN_SHORT_PERIOD_NANOSECONDS << (2 * self.backoff_count);
-        self.is_native = self.short_run_count >= MIN_SHORT_RUN_COUNT
+        self.has_short_runs = self.short_run_count >= MIN_SHORT_RUN_COUNT
             && now.0 - self.first_short_run_time.0 >= min_period;
     }
 }
@@ -118,6 +135,21 @@ fn calibrate_count(branch_count: u32, used_count: u64, nanoseconds: u64) -> Opti
         .clamp((branch_count / 4).into(), 2 * u64::from(branch_count))
         .clamp(MIN_BRANCH_COUNT.into(), MAX_BRANCH_COUNT.into()) as u32;
     (count.abs_diff(branch_count) >= branch_count / 4).then_some(count)
+}
+
+/// Returns the bytes that the syscall `number` with `result` has copied or freed.
+fn count_bytes(number: u32, arguments: [u64; 6], result: u64) -> u64 {
+    use syscalls::Sysno::{self, *};
+    match Sysno::new(number as usize).filter(|_| result as i64 >= 0) {
+        Some(
+            read | readv | pread64 | preadv | preadv2 | recvfrom | recvmsg | write | writev
+            | pwrite64 | pwritev | pwritev2 | sendto | sendmsg | sendfile | copy_file_range
+            | splice | getdents64 | getrandom,
+        ) => result,
+        // These also stand for the page faults that have filled the range.
+        Some(munmap | madvise) => arguments[1].min(MAX_FREED_BYTES),
+        _ => 0,
+    }
 }
 
 impl Executor<'_> {
@@ -132,11 +164,14 @@ impl Executor<'_> {
         if !self.has_time_slices() || self.is_thread_alone() {
             return false;
         }
-        // Any thread may spin on a lock that a preempted one holds.
+        // Any thread of a process may spin on a lock that a preempted one holds.
+        if !self.task.threads.has_preempted_sibling() && self.may_run_natively() {
+            return false;
+        }
         let threads = &self.task.threads;
         let slices = &threads.get_current().slices;
-        if slices.is_native && !threads.has_preempted_thread() {
-            return false;
+        if threads.ticks.is_tick_thread(&slices.tick_history) {
+            self.translator.record_use();
         }
         if slices.remaining_count.is_none() {
             self.begin_slice(preemption);
@@ -144,20 +179,57 @@ impl Executor<'_> {
         true
     }
 
+    /// Returns whether the current thread needs no slices, although other threads or timers exist.
+    #[inline]
+    fn may_run_natively(&self) -> bool {
+        let threads = &self.task.threads;
+        let slices = &threads.get_current().slices;
+        // A scheduler that preempts its tasks with this signal, as that of Go, runs any of them on the tick thread.
+        let runs_only_ticks = || {
+            threads.ticks.is_tick_thread(&slices.tick_history)
+                && !self.task.process.signals.get_action(libc::SIGURG).has_handler()
+        };
+        slices.has_short_runs
+            && !self.task.is_recorded
+            && (!self.has_competing_thread() || runs_only_ticks())
+    }
+
+    /// Counts the syscall `number`, which has returned `result`, against the slice of the current thread. The count
+    /// follows from what the guest sees, since the copies within the runtime may differ between hosts.
+    #[inline]
+    pub fn charge_syscall(&mut self, number: u32, arguments: [u64; 6], result: u64) {
+        let slices = &mut self.task.threads.get_current_mut().slices;
+        let Some(remaining_count) = &mut slices.remaining_count else { return };
+        let count = SYSCALL_BRANCH_COUNT
+            + count_bytes(number, arguments, result) / SYSCALL_BYTES_PER_BRANCH;
+        let excess = count.saturating_sub(*remaining_count);
+        *remaining_count -= count - excess;
+        slices.deferred_count = u64::from(slices.deferred_count).saturating_sub(excess) as u32;
+    }
+
     /// Gives the current thread a new slice. Its jitter keeps slices from always ending under one lock.
     fn begin_slice(&mut self, preemption: Option<Preemption>) {
         let (thread, random) = (self.task.threads.get_current_mut(), self.task.random.next_u32());
         let branch_count = thread.slices.branch_count;
-        let count = branch_count - branch_count / 8 + random % (branch_count / 4);
-        thread.slices.deferred_count = count;
+        let mut count = branch_count - branch_count / 8 + random % (branch_count / 4);
+        let is_continued = preemption == Some(Preemption::SliceEnd);
+        if let Some(timer) = self.next_timer.filter(|_| is_continued) {
+            let distance = timer.0.saturating_sub(self.task.clock.get_time().0);
+            let nanoseconds = distance.clamp(MIN_SLICE_NANOSECONDS, SLICE_NANOSECONDS);
+            count = (u64::from(count) * nanoseconds / SLICE_NANOSECONDS) as u32;
+        }
+        (thread.slices.deferred_count, thread.slices.has_probed) = (count, false);
         self.continue_slice();
-        self.profiler.begin_slice((preemption == Some(Preemption::SliceEnd)).then_some(count));
+        self.profiler.begin_slice(is_continued.then_some(count));
     }
 
     /// Handles a count of 0. Returns `None` if the current thread runs on, since only a part of its slice has ended.
     pub fn handle_exhausted_count(&mut self) -> Option<Stop> {
-        let thread = self.task.threads.get_current();
+        let thread = self.task.threads.get_current_mut();
         let has_slice_ended = thread.slices.deferred_count == 0;
+        if std::mem::replace(&mut thread.slices.has_probed, has_slice_ended) {
+            return Some(Stop::SliceEnd);
+        }
         self.slice_count += u64::from(has_slice_ended);
         if thread.slices.polling_states.contains_state(&thread.context.registers) {
             return Some(Stop::Polling);
@@ -186,12 +258,15 @@ impl Executor<'_> {
     pub fn end_slice(&mut self) {
         self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
         self.task.computation.allow_lead(SLICE_COST_NANOSECONDS);
+        self.translator.record_use();
+        let is_background = self.is_background_thread();
+        self.is_background &= is_background;
         let threads = &mut self.task.threads;
-        let is_lone_tick = threads.is_tick_thread(threads.get_current_id())
+        let is_lone_tick = threads.ticks.is_tick_thread(&threads.get_current().slices.tick_history)
             && threads.iterate_runnable_threads().nth(1).is_none();
         let thread = threads.get_current_mut();
         let (slices, id) = (&mut thread.slices, thread.id);
-        if !is_lone_tick || slices.is_native {
+        if !is_lone_tick || slices.has_short_runs {
             slices.record_long_run();
         }
         self.slice_update.branch_count = (self.profiler.end_slice())
@@ -199,7 +274,8 @@ impl Executor<'_> {
             .map(|count| (id, count));
 
         let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(id));
-        if slices.slice_count == 0 {
+        // A job that leaves the tick running is no hang, however long it takes.
+        if slices.slice_count == 0 || is_background {
             slices.first_slice_cpu_nanoseconds = cpu_nanoseconds;
         }
         slices.slice_count += 1;
@@ -208,6 +284,7 @@ impl Executor<'_> {
         if let Err(reason) = self.check_hang_timeout(seconds) {
             return self.abort_process(reason);
         }
+        self.task.threads.record_used_slice(self.task.clock.get_time());
         self.task.threads.preempt_current(Preemption::SliceEnd);
     }
 
@@ -246,10 +323,9 @@ impl Executor<'_> {
         let (id, nanoseconds) = self.profiler.get_longest_run();
         if nanoseconds >= LONG_RUN_NANOSECONDS && self.has_time_slices() && !self.is_thread_alone()
         {
-            let threads = &mut self.task.threads;
-            let is_long = !threads.is_tick_thread(id) || nanoseconds >= LONG_TICK_NANOSECONDS;
-            let is_native = threads.find_thread(id).is_some_and(|thread| thread.slices.is_native);
-            self.slice_update.long_running_thread = (is_long && is_native).then_some(id);
+            let thread = self.task.threads.find_thread(id);
+            self.slice_update.long_running_thread =
+                thread.is_some_and(|thread| thread.slices.has_short_runs).then_some(id);
         }
         self.slice_update
     }
@@ -273,12 +349,12 @@ mod tests {
 
     /// Blocks 30 times a second from `start_second` on, and returns the seconds until the thread is native.
     fn count_translated_seconds(slices: &mut ThreadSlices, start_second: u64) -> u64 {
-        let is_native_after = |&tick: &u64| {
+        let has_short_runs_after = |&tick: &u64| {
             slices
                 .record_block(GuestTime((30 * start_second + tick) * NANOSECONDS_PER_SECOND / 30));
-            slices.is_native
+            slices.has_short_runs
         };
-        (0..).find(is_native_after).unwrap() / 30
+        (0..).find(has_short_runs_after).unwrap() / 30
     }
 
     #[test]

@@ -1,14 +1,14 @@
 //! Guest threads and their scheduler.
 //!
-//! Threads take turns on one host thread, in first-in, first-out order. Every switch happens at a
-//! point that all replicas reach, so a data race has the same outcome on each.
+//! Threads take turns on one host thread, in first-in, first-out order unless some use up their time slices.
+//! Every switch happens at a point that all replicas reach, so a data race has the same outcome on each.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 use understudy_kernel::identity::PROCESS_ID;
-use understudy_kernel::{IdTable, ThreadId};
+use understudy_kernel::{IdTable, ProcessId, ThreadId};
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
 use zerocopy::IntoBytes;
@@ -22,6 +22,7 @@ use crate::signals::ThreadSignals;
 use crate::slices::ThreadSlices;
 use crate::spin::Cycle;
 use crate::spin::legacy::TrialSchedule;
+use crate::tick_threads::{Ticks, WakeOrigin};
 
 /// The bound on live threads. Beyond it `clone` returns `EAGAIN`.
 pub const MAX_THREAD_COUNT: usize = 4_096;
@@ -35,13 +36,20 @@ const SLICE_SYSCALL_COUNT: u32 = 1_024;
 /// The runs of other threads after which a thread that has used up its slice gets the next one.
 const MAX_OVERTAKE_COUNT: u32 = 64;
 
+/// Each slice that a thread uses up makes it busy for this much longer, up to [`MAX_BUSY_NANOSECONDS`] from now.
+/// So one that has slept has priority over a long job for about 8 slices.
+const BUSY_NANOSECONDS_PER_SLICE: u64 = 10_000_000;
+const MAX_BUSY_NANOSECONDS: u64 = 64_000_000;
+/// A tick thread keeps its priority over all others while it is busy for at most this time.
+const MAX_TICK_BUSY_NANOSECONDS: u64 = 2 * BUSY_NANOSECONDS_PER_SLICE;
+
 /// Why a runnable thread was switched out although it may hold a spinlock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Preemption {
     SliceEnd,
     /// It polls under a lock, and has had a short slice.
     Polling,
-    /// A thread that it has woken runs first.
+    /// A thread that it has woken runs first, or a woken tick thread does.
     Handoff,
 }
 
@@ -64,6 +72,10 @@ pub enum WaitKind {
     Sleep { remaining_address: u64, min_wall_time: u64 },
     /// One of the signals in `mask`, which goes to `information_address`, if not null.
     Signal { mask: u64, information_address: u64 },
+    /// A change of the state of a child. The syscall is repeated after each wake-up.
+    Child,
+    /// The `execve` or the exit of the child of a `vfork`. No signal handler interrupts it.
+    Vfork,
     /// The end of the pause after a preemption. The thread is not in a syscall.
     Preemption,
 }
@@ -77,6 +89,7 @@ pub struct Wait {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Thread {
     pub id: ThreadId,
+    pub process_id: ProcessId,
     pub context: Context,
     /// The unfinished wait. A woken thread keeps it until it runs and finds out why it woke.
     pub wait: Option<Wait>,
@@ -102,6 +115,8 @@ pub struct Thread {
     is_runnable: bool,
     /// Whether it has not yielded since it was woken.
     is_woken: bool,
+    /// The more slices it has recently used up, the later this is.
+    busy_until: GuestTime,
     /// The key of the thread in `Scheduler::wake_times`.
     wake_time: Option<GuestTime>,
 }
@@ -129,43 +144,40 @@ pub struct Scheduler {
     spinning_count: usize,
     has_found_spin: bool,
     pub handoffs: Handoffs,
-    /// The thread that has last sent an update to a player.
-    pub tick_thread: Option<ThreadId>,
+    pub ticks: Ticks,
+    /// The origin of the thread that has run last in this step, which the threads that it wakes inherit.
+    pub running_origin: Option<WakeOrigin>,
     /// The threads with a [`Preemption`].
     preempted_count: usize,
     overtake_count: u32,
+    /// The latest [`Thread::busy_until`].
+    busy_until: GuestTime,
     /// A hash of the registers at the end of every slice, so that equal snapshots imply equal slices.
     slice_end_hash: u64,
 }
 
 impl Scheduler {
-    /// Replaces all threads with a main thread.
-    pub fn reset_threads(&mut self, context: Context, signals: ThreadSignals, name: [u8; 16]) {
-        *self = Self { last_id: self.last_id.max(PROCESS_ID), ..Self::default() };
-        self.insert_thread(PROCESS_ID, context, signals, name);
+    /// Forgets the history of a program that has no thread left.
+    pub fn reset_if_empty(&mut self) {
+        if self.get_thread_count() == 0 {
+            *self = Self { last_id: self.last_id.max(PROCESS_ID), ..Self::default() };
+        }
     }
 
-    /// Adds a runnable thread after the others.
-    pub fn create_thread(
-        &mut self,
-        context: Context,
-        signals: ThreadSignals,
-        name: [u8; 16],
-    ) -> &mut Thread {
-        if self.get_thread_count() == 1 {
-            self.get_current_mut().slices.restart_translation();
-        }
+    /// Returns the next id that no thread has, and for which `is_reserved` is false.
+    pub fn allocate_id(&mut self, is_reserved: impl Fn(ThreadId) -> bool) -> ThreadId {
         loop {
             self.last_id = ((self.last_id + 1) % THREAD_ID_END).max(PROCESS_ID + 1);
-            if self.threads.get(self.last_id).is_none() {
-                return self.insert_thread(self.last_id, context, signals, name);
+            if self.threads.get(self.last_id).is_none() && !is_reserved(self.last_id) {
+                return self.last_id;
             }
         }
     }
 
-    fn insert_thread(
+    /// Adds a runnable thread after the others.
+    pub fn insert_thread(
         &mut self,
-        id: ThreadId,
+        (process_id, id): (ProcessId, ThreadId),
         context: Context,
         signals: ThreadSignals,
         name: [u8; 16],
@@ -175,6 +187,7 @@ impl Scheduler {
         self.threads.get_or_insert_with(id, || {
             Box::new(Thread {
                 id,
+                process_id,
                 context,
                 wait: None,
                 signals,
@@ -194,15 +207,23 @@ impl Scheduler {
                 wake_history: WakeHistory::default(),
                 is_runnable: true,
                 is_woken: false,
+                busy_until: GuestTime(0),
                 wake_time: None,
             })
         })
     }
 
-    pub fn remove_current(&mut self) {
-        if let Some(id) = self.run_queue.pop_front() {
-            self.threads.remove(id);
+    /// Removes the thread `id`, whether it runs, is runnable or waits.
+    pub fn remove_thread(&mut self, id: ThreadId) {
+        let Some(thread) = self.threads.remove(id) else { return };
+        if let Some(time) = thread.wake_time {
+            self.wake_times.remove(self.find_wake_time_index((time, id)));
         }
+        if let Some(index) = self.run_queue.iter().position(|&other| other == id) {
+            self.run_queue.remove(index);
+        }
+        self.preempted_count -= usize::from(thread.preemption.is_some());
+        self.record_progress();
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -211,6 +232,10 @@ impl Scheduler {
 
     pub fn iterate_threads(&self) -> impl Iterator<Item = &Thread> {
         self.threads.get_values().iter().map(Box::as_ref)
+    }
+
+    pub fn iterate_process_threads(&self, id: ProcessId) -> impl Iterator<Item = &Thread> {
+        self.iterate_threads().filter(move |thread| thread.process_id == id)
     }
 
     pub fn iterate_threads_mut(&mut self) -> impl Iterator<Item = &mut Thread> {
@@ -280,12 +305,17 @@ impl Scheduler {
         self.run_queue.rotate_left(1);
     }
 
-    pub fn is_tick_thread(&self, id: ThreadId) -> bool {
-        self.tick_thread == Some(id)
-    }
-
     pub fn has_preempted_thread(&self) -> bool {
         self.preempted_count > 0
+    }
+
+    /// Returns whether a thread in the process of the current one is preempted.
+    pub fn has_preempted_sibling(&self) -> bool {
+        self.has_preempted_thread() && {
+            let process_id = self.get_current().process_id;
+            (self.iterate_runnable_threads())
+                .any(|thread| thread.process_id == process_id && thread.preemption.is_some())
+        }
     }
 
     /// Marks the current thread as switched out for `preemption`, until it runs again.
@@ -315,14 +345,81 @@ impl Scheduler {
         preemption.flatten().inspect(|_| self.preempted_count -= 1)
     }
 
-    /// Lets a thread that has been woken run before those that have used up a slice. Returns whether the
-    /// current thread is one of the latter.
+    /// Records that the current thread has used up a slice at `now`.
+    pub fn record_used_slice(&mut self, now: GuestTime) {
+        let thread = self.get_current_mut();
+        let nanoseconds = thread.busy_until.0.saturating_sub(now.0) + BUSY_NANOSECONDS_PER_SLICE;
+        let busy_until = GuestTime(now.0.saturating_add(nanoseconds.min(MAX_BUSY_NANOSECONDS)));
+        thread.busy_until = busy_until;
+        self.busy_until = self.busy_until.max(busy_until);
+    }
+
+    /// Selects the thread that runs at `now`, after the thread `previous_id`. Returns whether that may run for a
+    /// whole slice, for which an update should not wait.
     #[inline]
-    pub fn select_thread(&mut self) -> bool {
+    pub fn select_thread(&mut self, now: GuestTime, previous_id: ThreadId) -> bool {
+        if now >= self.busy_until {
+            return self.overtake_used_slice();
+        }
+        if self.prefer_tick_thread(now, previous_id) {
+            return self.get_current().preemption == Some(Preemption::SliceEnd);
+        }
+        self.overtake_used_slice()
+            || (self.get_current_id() != previous_id && !self.is_tick_thread(self.get_current()))
+    }
+
+    fn is_tick_thread(&self, thread: &Thread) -> bool {
+        self.ticks.is_tick_thread(&thread.slices.tick_history)
+    }
+
+    /// Lets a tick thread that has been woken, or has used up only a few slices, run before the current thread, which
+    /// may be within its slice. Returns whether the current thread is such a tick thread afterwards.
+    fn prefer_tick_thread(&mut self, now: GuestTime, previous_id: ThreadId) -> bool {
+        let is_preferred = |thread: &&Thread| {
+            let has_priority = match thread.preemption {
+                None => thread.is_woken,
+                Some(Preemption::SliceEnd) => {
+                    thread.busy_until.0.saturating_sub(now.0) <= MAX_TICK_BUSY_NANOSECONDS
+                }
+                Some(Preemption::Polling | Preemption::Handoff) => false,
+            };
+            has_priority && self.is_tick_thread(thread)
+        };
+        let current = self.get_current();
+        if self.is_tick_thread(current) {
+            return is_preferred(&current);
+        }
+        let awaits_record = (current.wait).is_some_and(|wait| {
+            matches!(wait.kind, WaitKind::NextRecord | WaitKind::CounterSample)
+        });
+        if awaits_record || self.overtake_count >= MAX_OVERTAKE_COUNT {
+            return false;
+        }
+        let Some(id) = self.iterate_runnable_threads().find(is_preferred).map(|it| it.id) else {
+            return false;
+        };
+        if current.id == previous_id && current.preemption.is_none() {
+            self.mark_preempted(Preemption::Handoff);
+        }
+        self.overtake_count += 1;
+        self.move_to_front(id);
+        true
+    }
+
+    /// Lets a thread that has been woken run before those that have used up a slice, and the least busy of those
+    /// before the others. Returns whether the current thread is one of them.
+    #[inline]
+    fn overtake_used_slice(&mut self) -> bool {
         let has_used_slice = |thread: &Thread| thread.preemption == Some(Preemption::SliceEnd);
         if !self.has_preempted_thread() || !has_used_slice(self.get_current()) {
             return false;
         }
+        // An exchange keeps the turns of the threads that have yielded.
+        let candidates =
+            self.iterate_runnable_threads().enumerate().filter(|it| has_used_slice(it.1));
+        let index = candidates.min_by_key(|(_, thread)| thread.busy_until).map_or(0, |it| it.0);
+        self.run_queue.swap(0, index);
+
         let woken_thread = self.iterate_runnable_threads().find(|thread| thread.is_woken);
         let woken_id = woken_thread.map(|thread| thread.id);
         if self.run_queue.len() > 1 {
@@ -376,6 +473,8 @@ impl Scheduler {
             return;
         };
         (thread.is_runnable, thread.is_woken) = (true, true);
+        let origin = &mut thread.slices.wake_origin;
+        *origin = WakeOrigin::inherit_origin(*origin, self.running_origin);
         if let Some(time) = thread.wake_time.take() {
             self.wake_times.remove(self.find_wake_time_index((time, id)));
         }
@@ -411,6 +510,103 @@ impl Scheduler {
             && time <= now
         {
             self.wake_thread(id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tick_threads::TickHistory;
+
+    const TICK: ThreadId = 1;
+    const JOB: ThreadId = 2;
+    const WORKERS: [ThreadId; 2] = [3, 4];
+
+    /// A scheduler with a clock, on which a slice takes 2 ms.
+    struct Fixture {
+        scheduler: Scheduler,
+        now: GuestTime,
+        previous_id: ThreadId,
+    }
+
+    impl Fixture {
+        /// Returns threads of which only [`JOB`] is runnable, and has computed for long.
+        fn start_job() -> Self {
+            let mut scheduler = Scheduler::default();
+            for id in [TICK, WORKERS[0], WORKERS[1], JOB] {
+                let (context, signals) = (Context::new(0, 0), ThreadSignals::default());
+                let thread = scheduler.insert_thread((TICK, id), context, signals, [0; 16]);
+                if id == TICK {
+                    thread.slices.tick_history = TickHistory::FULL;
+                }
+                if id != JOB {
+                    scheduler.block_current(None);
+                }
+            }
+            let mut fixture = Self { scheduler, now: GuestTime(0), previous_id: JOB };
+            assert_eq!(fixture.run_slices(20), [JOB; 20]);
+            fixture
+        }
+
+        /// Starts a run. Returns its thread, and the result of [`Scheduler::select_thread`].
+        fn start_run(&mut self) -> (ThreadId, bool) {
+            let may_run_long = self.scheduler.select_thread(self.now, self.previous_id);
+            self.scheduler.take_preemption();
+            self.previous_id = self.scheduler.get_current_id();
+            (self.previous_id, may_run_long)
+        }
+
+        /// Returns the threads of the next `slice_count` runs, each of which uses up its slice.
+        fn run_slices(&mut self, slice_count: usize) -> Vec<ThreadId> {
+            let run_slice = |_| {
+                let (id, _) = self.start_run();
+                self.now.0 += 2_000_000;
+                self.scheduler.record_used_slice(self.now);
+                self.scheduler.preempt_current(Preemption::SliceEnd);
+                id
+            };
+            (0..slice_count).map(run_slice).collect()
+        }
+    }
+
+    #[test]
+    fn a_woken_tick_thread_runs_before_workers_that_were_woken_earlier() {
+        let mut fixture = Fixture::start_job();
+        [WORKERS[0], WORKERS[1], TICK].into_iter().for_each(|id| fixture.scheduler.wake_thread(id));
+        assert_eq!(fixture.start_run(), (TICK, false));
+        fixture.scheduler.block_current(None);
+        assert_eq!(fixture.start_run(), (WORKERS[0], true), "the update must not wait for it");
+    }
+
+    #[test]
+    fn a_woken_tick_thread_preempts_a_job_at_a_syscall() {
+        let mut fixture = Fixture::start_job();
+        assert_eq!(fixture.start_run().0, JOB);
+        fixture.scheduler.wake_thread(TICK);
+        assert_eq!(fixture.start_run().0, TICK);
+        assert!(fixture.scheduler.has_preempted_sibling(), "the job may hold a spinlock");
+    }
+
+    #[test]
+    fn a_tick_thread_does_not_undo_its_handoff() {
+        let mut fixture = Fixture::start_job();
+        fixture.scheduler.wake_thread(TICK);
+        assert_eq!(fixture.start_run().0, TICK);
+        fixture.scheduler.wake_thread(WORKERS[0]);
+        fixture.scheduler.mark_preempted(Preemption::Handoff);
+        fixture.scheduler.move_to_front(WORKERS[0]);
+        assert_eq!(fixture.start_run().0, WORKERS[0]);
+    }
+
+    #[test]
+    fn a_thread_that_has_slept_runs_a_few_slices_and_then_shares_the_core() {
+        for id in [TICK, WORKERS[0]] {
+            let mut fixture = Fixture::start_job();
+            fixture.scheduler.wake_thread(id);
+            let ids = fixture.run_slices(30);
+            assert_eq!(ids[..6], [id; 6]);
+            assert!(ids[10..].windows(2).all(|pair| pair[0] != pair[1]), "{ids:?}");
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::ThreadId;
+use understudy_kernel::{ProcessId, ThreadId};
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::time::GuestTime;
 
@@ -85,10 +85,31 @@ impl Timers {
 }
 
 impl Executor<'_> {
+    /// Returns the first expiry of a timer of any process.
+    #[inline]
+    pub fn get_next_timer_expiry(&self) -> Option<GuestTime> {
+        let processes = self.task.process.iterate_entries();
+        processes.filter_map(|(_, process)| process.timers.get_next_expiry(&self.task.clock)).min()
+    }
+
     /// Sends the signals of the timers that are due.
     pub fn expire_timers(&mut self) {
+        while let Some(id) = self.find_process_with_due_timer() {
+            self.select_process(id);
+            self.expire_own_timers();
+        }
+    }
+
+    fn find_process_with_due_timer(&self) -> Option<ProcessId> {
+        let is_due =
+            |timer: &Timer| timer.deadline.is_some_and(|it| self.task.clock.get_remaining(it) == 0);
+        let mut processes = self.task.process.iterate_entries();
+        processes.find(|(_, process)| process.timers.table.values().any(is_due)).map(|(id, _)| id)
+    }
+
+    fn expire_own_timers(&mut self) {
         while let Some((expiry_count, timer)) =
-            self.task.timers.table.values_mut().find_map(|timer| {
+            self.task.process.timers.table.values_mut().find_map(|timer| {
                 let expiry_count = timer.take_expiries(&self.task.clock);
                 (expiry_count > 0).then_some((expiry_count, *timer))
             })
@@ -103,11 +124,12 @@ impl Executor<'_> {
     }
 
     /// Linux gives the signal of a CPU timer to the thread that was running, unless that blocks it.
-    fn find_profiled_thread(&mut self, timer: &Timer, signal_number: i32) -> Option<ThreadId> {
+    fn find_profiled_thread(&self, timer: &Timer, signal_number: i32) -> Option<ThreadId> {
         if !timer.clock.counts_cpu_time() || self.task.machine_version < MachineVersion::Third {
             return None;
         }
-        let thread = self.task.threads.find_thread(self.task.clock.get_running_thread())?;
+        let id = self.task.clock.get_running_thread();
+        let thread = self.iterate_own_threads().find(|thread| thread.id == id)?;
         (thread.signals.mask & get_signal_bit(signal_number) == 0).then_some(thread.id)
     }
 }

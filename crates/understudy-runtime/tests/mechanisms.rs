@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::path::Path;
 use std::time::Duration;
 
 use support::compile_program;
@@ -10,7 +11,7 @@ use understudy_protocol::log::{Record, RecordWriter};
 use understudy_protocol::output::{StepOutput, StepStatus};
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_protocol::recording::{self, RecordingReader};
-use understudy_supervisor::runner::{LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions};
+use understudy_supervisor::runner::{LocalHost, LocalRunner, Replayer, RunnerOptions};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -104,36 +105,43 @@ fn a_spin_that_changes_memory_gets_time_slices_that_replay() {
     run_repeatably("counting_spin", &[], 1);
 }
 
-#[test]
-fn a_native_spin_that_changes_memory_is_preempted_and_reported() {
-    let directory = tempfile::tempdir().unwrap();
-    let program = compile_program(directory.path(), "counting_spin", &["native"]);
-    let (status, runner) = run_program(&program, RunnerOptions::default());
-    assert_eq!((status, runner.get_transcript().preemption_count), (ExitStatus::Exited(0), 1));
+/// Runs a tick thread that has only short runs for 15 s, and then counts until a sleeping thread stops it.
+fn run_late_counting_spin(directory: &Path, is_recorded: bool) -> LocalRunner {
+    let port = Port { transport: Transport::Udp, number: 7000 };
+    let program = ProgramSpec {
+        ports: vec![port],
+        ..compile_program(directory, "counting_spin", &["native"])
+    };
+    let options = RunnerOptions { is_recorded, ..RunnerOptions::default() };
+    let mut runner = LocalRunner::new(program, options).unwrap();
+    runner.run_until(TIMEOUT, |transcript| !transcript.listening_ports.is_empty()).unwrap();
+    let player = runner.join_player(port);
+    runner.send_input(player, b"join");
+    assert_eq!(runner.run_to_exit(TIMEOUT).unwrap(), ExitStatus::Exited(0));
+    runner
 }
 
 #[test]
-#[should_panic(expected = "R15")]
+fn a_native_spin_that_changes_memory_is_preempted_and_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let runner = run_late_counting_spin(directory.path(), false);
+    assert_eq!(runner.get_transcript().preemption_count, 1);
+}
+
+#[test]
 fn a_recording_replays_beyond_a_preemption() {
     let directory = tempfile::tempdir().unwrap();
-    let program = compile_program(directory.path(), "counting_spin", &["native"]);
-    let (_, runner) = run_program(&program, RunnerOptions::default());
+    let runner = run_late_counting_spin(directory.path(), true);
     let host = LocalHost::new().unwrap();
     let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new()).unwrap();
-    loop {
-        match replayer.replay_step() {
-            Ok(None) => break,
-            Err(ReplayError::Diverged(step)) => panic!("R15: the replay diverged at step {step}"),
-            result => drop(result.unwrap()),
-        }
-    }
+    while replayer.replay_step().unwrap().is_some() {}
+    assert_eq!(replayer.get_preempted_step(), None);
 }
 
 #[test]
 fn a_replay_knows_of_a_preemption_that_only_the_recorded_run_had() {
     let directory = tempfile::tempdir().unwrap();
-    let program = compile_program(directory.path(), "counting_spin", &["native"]);
-    let (_, runner) = run_program(&program, RunnerOptions::default());
+    let runner = run_late_counting_spin(directory.path(), false);
     let mut reader = RecordingReader::new(runner.get_recording()).unwrap();
     let digests = std::iter::from_fn(|| reader.read_entry().unwrap().map(|entry| entry.digest));
     assert_eq!(digests.filter(|&digest| recording::has_preemption_marker(digest)).count(), 1);

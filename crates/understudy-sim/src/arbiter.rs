@@ -5,16 +5,16 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use understudy_core::replica::{ArbiterReply, ReplicaEvent};
 use understudy_protocol::ids::{AgentId, Revision};
 use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_reply};
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 
+use crate::checker::classify_record;
 use crate::data_loss::{DataLoss, StoredEntry};
 use crate::network::Node;
-use crate::runner::StoredRecord;
+use crate::runner::{RecordKind, StoredRecord};
 use crate::scenario::{Defect, Scenario, Stage};
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
@@ -46,16 +46,34 @@ const MAX_STATUS_DELAY: Time = 2 * SECOND;
 const LIVENESS_TIME_TO_LIVE: Time = 10 * SECOND;
 
 pub(crate) enum Call {
-    ReadRecord { slot: usize },
-    SwapRecord { slot: usize, expected: Revision, record: Box<MatchRecord> },
-    RestoreRecord { slot: usize, shard_revision: Revision, record: Box<MatchRecord> },
+    ReadRecord {
+        slot: usize,
+    },
+    SwapRecord {
+        slot: usize,
+        expected: Revision,
+        record: Box<MatchRecord>,
+        is_urgent: bool,
+        requested_at: Time,
+    },
+    RestoreRecord {
+        slot: usize,
+        shard_revision: Revision,
+        record: Box<MatchRecord>,
+    },
     PublishStatus,
-    Probe { shard: usize },
-    ProbeWrite { shard: usize },
-    Locate { request: Box<LocateRequest>, source: SocketAddr },
+    Probe {
+        shard: usize,
+    },
+    Locate {
+        request: Box<LocateRequest>,
+        source: SocketAddr,
+    },
     RegisterHost(Arc<HostRecord>),
     RenewLiveness(HostLiveness),
-    ListHosts { changed_since: u64 },
+    ListHosts {
+        changed_since: u64,
+    },
     ListLiveness,
 }
 
@@ -75,7 +93,7 @@ impl Call {
 pub(crate) enum Answer {
     Done,
     Record(StoredEntry),
-    /// The record is absent at this revision, although it was stored.
+    /// The record is absent or unverified in the content that begins at this revision.
     RecordLost(Revision),
     Hosts(u64, Vec<Arc<HostRecord>>),
     Liveness(Vec<HostLiveness>),
@@ -86,7 +104,7 @@ enum QueueKind {
     Claims,
     Reads,
     Advisory,
-    WriteProbes,
+    BackgroundClaims,
 }
 
 /// One queue of a client.
@@ -120,8 +138,6 @@ struct CallQueue {
 struct ShardClient {
     /// Indexed by `QueueKind`.
     queues: [CallQueue; 4],
-    /// The slots that wait for a write probe, each with the earliest time at which it may be sent.
-    probing_slots: Vec<(usize, Time)>,
     /// The arrival and the latency of the latest reply.
     latency_sample: (Time, Time),
 }
@@ -174,6 +190,8 @@ pub(crate) struct Arbiter {
     pub has_service_time: bool,
     /// The end of `Fault::ArbiterWriteOutage`.
     pub read_only_until: Time,
+    /// The delay of `Fault::DelayArbiter`, and its end.
+    pub request_delay: (Time, Time),
 }
 
 /// One etcd cluster.
@@ -195,6 +213,7 @@ impl Arbiter {
             shards: vec![Shard::default(); scenario.cluster.arbiter_shard_count],
             has_service_time: true,
             read_only_until: 0,
+            request_delay: (0, 0),
         }
     }
 
@@ -205,12 +224,6 @@ impl Arbiter {
     pub fn issue_revision(&mut self) -> Revision {
         self.revision += 1;
         Revision(self.revision)
-    }
-
-    /// Writes the record of a match again.
-    pub fn renew_revision(&mut self, match_index: usize) {
-        let revision = self.issue_revision();
-        self.records[match_index].iter_mut().for_each(|entry| entry.1 = revision);
     }
 
     pub fn register_host(&mut self, host: usize, record: Arc<HostRecord>) {
@@ -247,8 +260,9 @@ impl World {
             descriptor.map_or(0, |descriptor| usize::from(descriptor.arbiter_shard))
         };
         let (shard, kind) = match call {
-            Call::SwapRecord { slot, .. } => {
-                (get_shard(self.slots[*slot].match_index), QueueKind::Claims)
+            Call::SwapRecord { slot, is_urgent, .. } => {
+                let kind = if *is_urgent { QueueKind::Claims } else { QueueKind::BackgroundClaims };
+                (get_shard(self.slots[*slot].match_index), kind)
             }
             Call::RestoreRecord { slot, .. } => {
                 (get_shard(self.slots[*slot].match_index), QueueKind::Advisory)
@@ -257,7 +271,6 @@ impl World {
                 (get_shard(self.slots[*slot].match_index), QueueKind::Reads)
             }
             Call::Probe { shard } => (*shard, QueueKind::Reads),
-            Call::ProbeWrite { shard } => (*shard, QueueKind::WriteProbes),
             Call::Locate { request, .. } => {
                 (get_shard(request.match_id.0 as usize), QueueKind::Advisory)
             }
@@ -313,36 +326,6 @@ impl World {
         self.schedule_work(next_check_at, host, Work::ProbeShard(shard));
     }
 
-    /// Lets the replica in `slot` wait for a write probe that was sent at most `max_age` ago.
-    pub fn request_write_probe(&mut self, slot: usize, max_age: Duration) {
-        let host = self.slots[slot].host;
-        let shard = self.choose_queue(&Call::ReadRecord { slot }).shard;
-        let not_before = self.now.saturating_sub(max_age.as_nanos() as Time);
-        let slots = &mut self.get_agent_mut(host).arbiter.shards[shard].probing_slots;
-        slots.push((slot, not_before));
-        if slots.len() == 1 {
-            self.call_arbiter(host, [Call::ProbeWrite { shard }]);
-        }
-    }
-
-    /// Answers the replicas that the write probe in `batch` serves, and sends a probe for the others.
-    fn finish_write_probe(&mut self, batch: &Batch, is_stored: bool) {
-        let shard = batch.queue.shard;
-        let slots = &mut self.get_agent_mut(batch.host).arbiter.shards[shard].probing_slots;
-        let served: Vec<_> =
-            slots.extract_if(.., |(_, not_before)| *not_before <= batch.sent_at).collect();
-        if !slots.is_empty() {
-            self.call_arbiter(batch.host, [Call::ProbeWrite { shard }]);
-        }
-        let loss_revision = self.get_agent(batch.host).arbiter.loss_revision;
-        for (slot, _) in served {
-            let revision = self.slots[slot].replica.as_ref().map(|it| it.get_known_revision());
-            let is_stored =
-                is_stored && revision.is_none_or(|it| it == Revision(0) || it >= loss_revision);
-            self.deliver_event(slot, ReplicaEvent::WriteProbed { is_stored });
-        }
-    }
-
     /// Writes the status of the replica in `slot` after the delay that lets the claims of a rack pass.
     pub fn delay_status(&mut self, host: usize, slot: usize) {
         let delay = (STATUS_DELAY_PER_HOST * self.hosts.len() as u64)
@@ -379,8 +362,13 @@ impl World {
         let is_slow = self.has_defect(Defect::SlowArbiter)
             && (batch.calls.iter())
                 .any(|call| matches!(call, Call::SwapRecord { record, .. } if record.epoch.0 > 1));
+        let delay = match self.arbiter.request_delay {
+            _ if is_slow => 4 * SECOND,
+            (delay, ends_at) if now < ends_at => delay,
+            _ => 0,
+        };
         for arrival in self.network.route_packet(now, Node::Host(host), Node::Arbiter) {
-            let arrival = if is_slow { arrival + 4 * SECOND } else { arrival };
+            let arrival = arrival + delay;
             self.queue
                 .push_event(arrival, Event::ArbiterRequest { batch: batch.clone(), sent_at: now });
         }
@@ -395,7 +383,7 @@ impl World {
             batch.calls.iter().map(|call| self.execute_call(batch, call)).collect();
         let compute_cost = |call: &Call| match call {
             Call::ListHosts { .. } | Call::ListLiveness => OPERATION_COST * self.hosts.len() as u64,
-            Call::SwapRecord { .. } | Call::PublishStatus | Call::ProbeWrite { .. } => WRITE_COST,
+            Call::SwapRecord { .. } | Call::PublishStatus => WRITE_COST,
             _ => OPERATION_COST,
         };
         let cost = REQUEST_COST + batch.calls.iter().map(compute_cost).sum::<Time>();
@@ -416,8 +404,8 @@ impl World {
     fn execute_call(&mut self, batch: &Batch, call: &Call) -> Answer {
         let match_index = match call {
             Call::ReadRecord { slot } => self.slots[*slot].match_index,
-            Call::SwapRecord { slot, expected, record } => {
-                self.swap_record(*slot, *expected, record);
+            Call::SwapRecord { slot, expected, record, requested_at, .. } => {
+                self.swap_record(*slot, *expected, record, *requested_at);
                 self.slots[*slot].match_index
             }
             Call::RestoreRecord { slot, shard_revision, record } => {
@@ -427,7 +415,7 @@ impl World {
                 match_index
             }
             Call::Locate { request, .. } => request.match_id.0 as usize,
-            Call::PublishStatus | Call::Probe { .. } | Call::ProbeWrite { .. } => {
+            Call::PublishStatus | Call::Probe { .. } => {
                 return Answer::Done;
             }
             Call::RegisterHost(record) => {
@@ -450,17 +438,24 @@ impl World {
         };
         match self.read_entry(match_index) {
             None if self.arbiter.records[match_index].is_some() => {
-                Answer::RecordLost(Revision(self.arbiter.revision))
+                Answer::RecordLost(self.arbiter.data_loss.revision)
             }
             entry => Answer::Record(entry),
         }
     }
 
-    fn swap_record(&mut self, slot: usize, expected: Revision, record: &MatchRecord) {
+    fn swap_record(
+        &mut self,
+        slot: usize,
+        expected: Revision,
+        record: &MatchRecord,
+        requested_at: Time,
+    ) {
         let match_index = self.slots[slot].match_index;
         let is_created_again =
             expected == Revision(0) && self.arbiter.records[match_index].is_some();
         let revision = self.read_entry(match_index).map_or(Revision(0), |(_, revision)| revision);
+        let is_first = self.arbiter.records[match_index].is_none();
         if (revision != expected || is_created_again) && !self.has_defect(Defect::UnconditionalSwap)
         {
             return;
@@ -475,24 +470,32 @@ impl World {
         );
         let result = self.check_claim(match_index, record);
         self.record_result(result);
-        self.log_record(match_index, record);
-        self.arbiter.records[match_index] =
-            Some((Box::new(record.clone()), self.arbiter.issue_revision()));
-        self.arbiter.data_loss.add_record(match_index, record);
+        self.store_record(match_index, record, requested_at);
         self.reach_stage(slot, Stage::ClaimStored);
-        if record.epoch.0 == 1 {
+        if is_first {
             for _ in 0..self.matches[match_index].plan.player_count {
                 self.add_player(match_index);
             }
         }
     }
 
-    fn log_record(&mut self, match_index: usize, record: &MatchRecord) {
+    pub fn store_record(&mut self, match_index: usize, record: &MatchRecord, requested_at: Time) {
+        self.observe_stored_record(match_index, record);
+        self.log_record(match_index, record, requested_at);
+        self.arbiter.records[match_index] =
+            Some((Box::new(record.clone()), self.arbiter.issue_revision()));
+        self.arbiter.data_loss.add_record(match_index, record);
+    }
+
+    fn log_record(&mut self, match_index: usize, record: &MatchRecord, requested_at: Time) {
         let members = self.find_members(record);
-        let previous = self.arbiter.get_record(match_index).map(|it| self.find_members(it));
-        let replaced = previous.into_iter().flatten().find(|slot| !members.contains(slot));
+        let kind = classify_record(self.arbiter.get_record(match_index), record);
+        let replaced = (self.list_members(match_index).into_iter())
+            .find(|slot| kind == RecordKind::Takeover || !members.contains(slot));
         self.stored_records.push(StoredRecord {
             stored_at: self.now,
+            requested_at,
+            kind,
             member_hosts: members.iter().map(|slot| self.slots[*slot].host).collect(),
             replaced_host: replaced.map(|slot| self.slots[slot].host),
             cause: record.cause,
@@ -533,7 +536,6 @@ impl World {
                     | Call::RestoreRecord { slot, .. },
                     answer,
                 ) => {
-                    self.slots[*slot].history.is_claiming &= answer.is_none();
                     let reply = match answer {
                         Some(Answer::Record(Some((record, revision)))) => {
                             ArbiterReply::Found(record, revision)
@@ -542,11 +544,7 @@ impl World {
                         Some(_) => ArbiterReply::Missing,
                         None => ArbiterReply::Unavailable,
                     };
-                    self.observe_lost_claim(*slot, &reply);
                     self.deliver_event(*slot, ReplicaEvent::ArbiterReply(reply));
-                }
-                (Call::ProbeWrite { .. }, answer) => {
-                    self.finish_write_probe(&batch, answer.is_some())
                 }
                 (Call::Locate { request, source }, Some(Answer::Record(Some((record, _))))) => {
                     let is_false = self.has_defect(Defect::FalseLocateAnswer);

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use understudy_core::replica::{ArbiterReply, ReplicaEvent};
-use understudy_protocol::ids::{Epoch, Revision};
+use understudy_core::replica::ReplicaEvent;
+use understudy_protocol::ids::Revision;
 use understudy_protocol::records::MatchRecord;
 
 use crate::checker::Violation;
@@ -20,7 +20,7 @@ pub(crate) struct DataLoss {
     histories: BTreeMap<usize, Vec<MatchRecord>>,
     /// What the arbiter has instead of the latest record, by match index.
     damaged_entries: BTreeMap<usize, StoredEntry>,
-    /// The revision at the latest loss.
+    /// The first revision after the latest loss.
     pub revision: Revision,
     /// When an operator restores the records that are still damaged.
     decided_at: Time,
@@ -31,6 +31,10 @@ impl DataLoss {
         now < self.decided_at && self.damaged_entries.contains_key(&match_index)
     }
 
+    pub fn has_happened(&self) -> bool {
+        self.revision > Revision(0)
+    }
+
     pub fn add_record(&mut self, match_index: usize, record: &MatchRecord) {
         self.histories.entry(match_index).or_default().push(record.clone());
         self.damaged_entries.remove(&match_index);
@@ -38,16 +42,31 @@ impl DataLoss {
 }
 
 impl World {
-    /// Returns what a client reads.
+    /// Returns the record of a match, unless it is absent or unverified.
     pub fn read_entry(&mut self, match_index: usize) -> StoredEntry {
-        if self.now >= self.arbiter.data_loss.decided_at
-            && self.arbiter.data_loss.damaged_entries.remove(&match_index).is_some()
-        {
-            trace_event!(self, "an operator restores the record of match {match_index}");
-            self.arbiter.renew_revision(match_index);
+        let loss = &self.arbiter.data_loss;
+        if self.now >= loss.decided_at && loss.damaged_entries.contains_key(&match_index) {
+            self.accept_record(match_index);
         }
         let damaged_entry = self.arbiter.data_loss.damaged_entries.get(&match_index);
-        damaged_entry.unwrap_or(&self.arbiter.records[match_index]).clone()
+        let entry = damaged_entry.unwrap_or(&self.arbiter.records[match_index]);
+        entry.clone().filter(|(record, _)| !record.is_unverified)
+    }
+
+    /// Stores the latest record of a match in a new generation, as an operator who has heard all replicas does.
+    fn accept_record(&mut self, match_index: usize) {
+        let mut record = self.arbiter.get_record(match_index).expect("it was stored").clone();
+        if record.end.is_none() {
+            let slots = self.matches[match_index].slots.iter().map(|slot| &self.slots[*slot]);
+            for offer in slots.filter_map(|slot| slot.get_replica().get_record()) {
+                if offer.epoch > record.epoch {
+                    record = offer.clone();
+                }
+            }
+            record = record.create_acceptance().expect("a run has few losses");
+        }
+        trace_event!(self, "an operator accepts epoch {} of match {match_index}", record.epoch);
+        self.store_record(match_index, &record, self.now);
     }
 
     /// Undoes the latest `claim_count` claims of each match.
@@ -64,33 +83,13 @@ impl World {
         }
     }
 
-    /// Makes the members on `host` read their records, since its client has learned of a loss.
+    /// Makes the replicas on `host` read their records, since its client has learned of a loss.
     pub fn verify_member_records(&mut self, host: usize) {
         for slot in 0..self.slots.len() {
             let replica = self.slots[slot].replica.as_ref();
-            if self.slots[slot].host == host && replica.is_some_and(|it| it.get_peer().is_some()) {
+            if self.slots[slot].host == host && replica.is_some() {
                 self.schedule_event(self.now, slot, ReplicaEvent::VerifyRecord);
             }
-        }
-    }
-
-    /// Tells the checkers if `reply` leaves the claim of the replica in `slot` undecided.
-    pub fn observe_lost_claim(&mut self, slot: usize, reply: &ArbiterReply) {
-        let state = &mut self.slots[slot];
-        let Some(replica) = state.replica.as_ref().filter(|it| it.has_pending_claim()) else {
-            return;
-        };
-        match reply {
-            // The start fails, although the lost record has named its members.
-            ArbiterReply::RecordLost(_) if replica.get_epoch() == Epoch(0) => {
-                let record = self.arbiter.get_record(state.match_index).expect("it was stored");
-                for member in self.find_members(record) {
-                    self.slots[member].history.is_destroyed = true;
-                }
-            }
-            ArbiterReply::RecordLost(_) => state.history.is_claiming = true,
-            ArbiterReply::Found(record, _) => state.history.is_claiming |= record.is_unverified,
-            _ => {}
         }
     }
 
@@ -100,21 +99,28 @@ impl World {
         shard_revision: Revision,
         record: &MatchRecord,
     ) -> Result<(), Violation> {
-        let stored = self.read_entry(match_index);
-        if shard_revision < self.arbiter.data_loss.revision
-            || stored.is_some_and(|(stored, _)| !record.supersedes_record(&stored))
+        let verified_entry = self.read_entry(match_index);
+        let loss = &mut self.arbiter.data_loss;
+        let stored = loss.damaged_entries.get(&match_index).unwrap_or(&verified_entry);
+        if shard_revision != loss.revision
+            || stored.as_ref().is_some_and(|(stored, _)| !record.supersedes_record(stored))
         {
             return Ok(());
         }
         trace_event!(self, "the arbiter restores {record:?}");
-        let entry = Some((Box::new(record.clone()), self.arbiter.issue_revision()));
         if record.is_unverified {
+            let entry = Some((Box::new(record.clone()), self.arbiter.issue_revision()));
             self.arbiter.data_loss.damaged_entries.insert(match_index, entry);
             return Ok(());
         }
-        self.check_restoration(&self.arbiter.data_loss.histories[&match_index], record)?;
-        self.arbiter.records[match_index] = entry;
-        self.arbiter.data_loss.add_record(match_index, record);
+        let history = &self.arbiter.data_loss.histories[&match_index];
+        self.check_restoration(match_index, history, record)?;
+        // These members have read an end that the arbiter has lost.
+        for member in self.find_members(record) {
+            let slot = &mut self.slots[member];
+            slot.history.is_destroyed |= slot.replica.is_none();
+        }
+        self.store_record(match_index, record, self.now);
         Ok(())
     }
 }

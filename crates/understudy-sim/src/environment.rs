@@ -1,16 +1,15 @@
 //! What a replica sees while it advances, and the actions that it asks for.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment, ReplicaEvent};
-use understudy_protocol::codec::encode_value;
+use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::{ContentReference, FileResult};
 use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId};
-use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
+use understudy_protocol::replication::{CpuPressure, Message};
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::{HostTime, WallTime};
 
@@ -22,10 +21,13 @@ use crate::slot::Slot;
 use crate::time::{MICROSECOND, MILLISECOND, Time};
 use crate::world::{Work, World, trace_event};
 
+/// A buffer of this size rarely grows while a message is encoded.
+const USUAL_MESSAGE_BYTES: usize = 512;
+
 /// One call of a replica on its environment.
 pub(crate) enum Effect {
     Packet(SocketAddr, Vec<u8>),
-    Message { host: usize, bytes: Vec<u8>, stage: Option<Stage> },
+    Message { host: usize, bytes: Vec<u8> },
     Record(Vec<u8>),
     Console { offset: u64, bytes: Vec<u8> },
     Action(Action),
@@ -36,10 +38,12 @@ pub(crate) struct SlotEnvironment<'a> {
     pub agent: &'a mut Agent,
     pub effects: &'a mut Vec<Effect>,
     pub is_process_blocked: bool,
-    pub process_cpu_time: Duration,
+    pub is_overloaded: bool,
     pub process_bytes: u64,
     /// The agent that `Defect::FalseVerdict` reports as failed.
     pub misjudged_agent: Option<AgentId>,
+    /// Whether the scenario has `Defect::HiddenRack`.
+    pub hides_rack: bool,
 }
 
 impl PacketSink for SlotEnvironment<'_> {
@@ -58,8 +62,12 @@ impl Environment for SlotEnvironment<'_> {
         if self.misjudged_agent == Some(agent) { PeerHealth::Failed } else { health }
     }
 
-    fn get_expected_pause(&self, agent: AgentId) -> Duration {
-        self.agent.detector.get_expected_pause(agent)
+    fn is_overdue(&self, agent: AgentId) -> bool {
+        self.agent.detector.is_overdue(agent)
+    }
+
+    fn has_lossy_link(&self) -> bool {
+        self.agent.detector.has_lossy_link()
     }
 
     fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
@@ -85,7 +93,13 @@ impl Environment for SlotEnvironment<'_> {
 
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
         let now = self.agent.synchronize_placement(self.now);
-        self.agent.placement.choose_host(now, request)
+        if !self.hides_rack {
+            return self.agent.placement.choose_host(now, request);
+        }
+        let hosts = self.agent.placement.list_hosts().into_iter().map(|it| it.record.identity);
+        let mut request = request.clone();
+        request.exclude_agents.extend(hosts.filter(|it| it.rack == "rack-2").map(|it| it.agent));
+        self.agent.placement.choose_host(now, &request)
     }
 
     fn find_host(&self, name: &str) -> Option<HostIdentity> {
@@ -93,16 +107,10 @@ impl Environment for SlotEnvironment<'_> {
         hosts.map(|host| host.record.identity).find(|identity| identity.name == name)
     }
 
-    fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
-        self.effects.push(Effect::Message {
-            host: get_address_index(host.peer_address),
-            bytes: encode_value(message),
-            stage: match &message.body {
-                PeerBody::Sealed => Some(Stage::Sealed),
-                PeerBody::Follow(_) => Some(Stage::SeedingStarted),
-                _ => None,
-            },
-        });
+    fn send_message(&mut self, host: &HostIdentity, message: &Message<'_>) {
+        let mut bytes = Vec::with_capacity(USUAL_MESSAGE_BYTES);
+        encode_into(message, &mut bytes);
+        self.effects.push(Effect::Message { host: get_address_index(host.peer_address), bytes });
     }
 
     fn submit_record(&mut self, record: &[u8]) {
@@ -113,8 +121,11 @@ impl Environment for SlotEnvironment<'_> {
         Some(self.process_bytes)
     }
 
-    fn read_process_cpu_time(&self) -> Option<Duration> {
-        Some(self.process_cpu_time)
+    fn get_cpu_pressure(&self) -> CpuPressure {
+        match self.is_overloaded || self.agent.detector.get_local_status().is_slow {
+            true => CpuPressure::Overloaded,
+            false => self.agent.shard.get_cpu_pressure(self.now),
+        }
     }
 
     fn is_process_blocked(&self) -> bool {
@@ -140,20 +151,14 @@ impl World {
             Action::RestoreRecord { shard_revision, record } => {
                 self.call_arbiter(host, [Call::RestoreRecord { slot, shard_revision, record }])
             }
-            Action::ProbeWrite { max_age } => self.request_write_probe(slot, max_age),
-            Action::SwapRecord { expected, record } => {
-                self.slots[slot].history.is_claiming = true;
-                if record.end.is_none() {
-                    self.slots[self.slots_by_replica[&record.backup.replica]]
-                        .history
-                        .claimant_slot = Some(slot);
-                }
-                self.record_result(self.check_claimed_racks(slot, &record));
+            Action::SwapRecord { expected, record, is_urgent } => {
                 self.reach_stage(slot, Stage::ClaimSent);
                 if self.has_defect(Defect::ForgedDismissal) {
                     self.forge_dismissal(&record);
                 }
-                self.call_arbiter(host, [Call::SwapRecord { slot, expected, record }]);
+                let requested_at = self.now;
+                let call = Call::SwapRecord { slot, expected, record, is_urgent, requested_at };
+                self.call_arbiter(host, [call]);
             }
             Action::ResolveFile { request, .. } => {
                 let path = request.get_path().to_vec();
@@ -171,12 +176,14 @@ impl World {
                 trace_event!(
                     self,
                     "slot {slot} starts {:?} to {}",
-                    request.kind,
+                    request.transfer.kind,
                     request.target.name
                 );
                 let target = Some(get_address_index(request.target.peer_address));
-                if !request.kind.is_queued() {
-                    self.matches[match_index].latest_candidate_host = target;
+                if !request.transfer.kind.is_queued() {
+                    if self.arbiter.get_record(match_index).is_some() {
+                        self.matches[match_index].latest_candidate_host = target;
+                    }
                     self.reach_stage(slot, Stage::SeedingStarted);
                 } else {
                     self.matches[match_index].latest_spare_host = target;
@@ -194,7 +201,16 @@ impl World {
                 let work = Work::DropPages(replica.get_descriptor().id, replica.get_epoch());
                 self.send_work(host, (get_address_index(target.peer_address), target.agent), work);
             }
-            Action::ExportFiles => {}
+            Action::ExportFiles => {
+                trace_event!(self, "slot {slot} exports its files");
+                let result = self.check_export(slot);
+                self.record_result(result);
+            }
+            Action::ReportTakeover(cause) => {
+                trace_event!(self, "slot {slot} takes over: {cause:?}");
+                self.takeover_causes.push(cause);
+            }
+            Action::ReportUndecidedVote => {}
             Action::ReportReconfiguration(report) => {
                 let freeze = report.freeze_microseconds * MICROSECOND;
                 self.longest_reported_freeze = self.longest_reported_freeze.max(freeze);
@@ -204,6 +220,10 @@ impl World {
                     .extend(history.iter().chain([&report]).map(|it| (match_index, it.epoch.0)));
                 self.reach_stage(slot, Stage::Resumed);
                 self.delay_status(host, slot);
+            }
+            Action::ReportSlowness => {
+                let now = self.get_agent(host).clock.get_host_time(self.now);
+                self.get_agent_mut(host).detector.record_slow_primary(now);
             }
             Action::SendPlayerReport(agent, report) => {
                 self.get_agent_mut(host).detector.send_player_report(agent, report)

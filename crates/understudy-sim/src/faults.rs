@@ -1,17 +1,16 @@
 //! Injects the faults of a scenario, and records when they are active.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_core::replica::{ReplicaEvent, Role, SignalCommand};
 
 use crate::arbiter::Call;
 use crate::checker::ImpairedPaths;
-use crate::network::{Node, Rule, Selector, get_address_index};
+use crate::network::{Node, Rule, Selector};
 use crate::program::Computation;
 use crate::program::TERMINATION_SIGNAL;
 use crate::scenario::{
-    Direction, Fault, Impairment, PlannedFault, Remote, SpareDamage, Stage, Stall, Target, Trigger,
+    Defect, Direction, Fault, Impairment, PlannedFault, Remote, SpareDamage, Stage, Stall, Trigger,
 };
 use crate::time::{SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
@@ -45,8 +44,6 @@ pub(crate) struct Disturbances {
     pub injected_count: usize,
     /// The time at which all faults so far are over.
     pub ends_at: Option<Time>,
-    /// The same for the faults of each host.
-    pub host_fault_ends: BTreeMap<usize, Time>,
     /// All impairments so far, except those that cut a host off entirely.
     pub impaired_paths: Vec<ImpairedPaths>,
     /// The sum of the times for which paths to or from players and gateways are impaired.
@@ -103,26 +100,9 @@ impl World {
         self.disturbances.ends_at = self.disturbances.ends_at.max(Some(ends_at));
     }
 
-    /// Returns the host of `target` if it is up, and its replica of the match.
-    fn resolve_target(&self, match_index: usize, target: Target) -> Option<(usize, Option<usize>)> {
-        let (state, record) = (&self.matches[match_index], self.arbiter.get_record(match_index));
-        let host = match target {
-            Target::Primary => get_address_index(record?.primary.host.peer_address),
-            Target::Backup => get_address_index(record?.backup.host.peer_address),
-            Target::Member(index) => self.slots[*state.history.listed_members.get(index)?].host,
-            Target::Seeder => self.slots[state.latest_seeder?].host,
-            Target::Candidate => state.latest_candidate_host?,
-            Target::Spare => state.latest_spare_host?,
-            Target::Host(host) => host,
-        };
-        let slot = state.slots.iter().copied().rfind(|slot| self.slots[*slot].host == host);
-        self.hosts[host].agent.is_some().then_some((host, slot))
-    }
-
     pub fn inject_fault(&mut self, index: usize) {
         self.disturbances.queued_count -= 1;
         let PlannedFault { match_index, target, fault, duration, .. } = self.scenario.faults[index];
-        (0..self.matches.len()).for_each(|index| self.observe_listed_members(index));
         let Some((host, slot)) = self.resolve_target(match_index, target) else { return };
         trace_event!(self, "FAULT {fault:?} on host {host}, slot {slot:?}, for {duration} ns");
         let (now, ends_at) = (self.now, self.now + duration);
@@ -133,12 +113,14 @@ impl World {
             | Fault::Restart { .. }
             | Fault::Pause
             | Fault::StarveHost(_)
+            | Fault::OverloadShard(_)
             | Fault::StallTransfers
             | Fault::DropMessages
             | Fault::Cordon
             | Fault::Network(..) => self.excuse_matches_on_host(host),
             Fault::GlobalNetwork(_)
             | Fault::ArbiterOutage
+            | Fault::DelayArbiter(_)
             | Fault::ArbiterWriteOutage
             | Fault::ArbiterDataLoss { .. } => {
                 (0..self.matches.len()).for_each(|index| self.excuse_match(index))
@@ -151,11 +133,26 @@ impl World {
             | Fault::StartMatch => {}
             _ => self.excuse_match(match_index),
         }
+        if let (
+            Fault::Drift
+            | Fault::FatalDrift
+            | Fault::CrashProgram
+            | Fault::DamageMemory
+            | Fault::DamageSlowTick { .. },
+            Some(slot),
+        ) = (fault, slot)
+        {
+            self.observe_damage(slot);
+        }
         match (fault, slot) {
             (Fault::Crash, _) => is_lasting = self.stop_host(host, ends_at),
             (Fault::CrashDomain(domain), _) => is_lasting = self.stop_domain(host, domain, ends_at),
             (Fault::Restart { keeps_disk }, _) => self.restart_host(host, keeps_disk, ends_at),
             (Fault::StarveHost(stall), _) => self.stall_host(host, stall, ends_at),
+            (Fault::OverloadShard(load), _) => {
+                self.get_agent_mut(host).shard.set_load(load, ends_at)
+            }
+            (Fault::DelayArbiter(delay), _) => self.arbiter.request_delay = (delay, ends_at),
             (Fault::Pause, _) => self.pause_host(host, ends_at),
             (Fault::KillProcess, Some(slot)) => {
                 self.kill_process(slot);
@@ -197,18 +194,27 @@ impl World {
             (Fault::ArbiterWriteOutage, _) => {
                 self.arbiter.read_only_until = self.arbiter.read_only_until.max(ends_at);
             }
-            (Fault::Drift, Some(slot)) => {
-                self.slots[slot].process.program.perturb_state(self.random.u64(..));
+            (Fault::Drift | Fault::FatalDrift, Some(slot)) => {
+                let state = &mut self.slots[slot];
+                state.process.program.perturb_state(self.random.u64(..));
+                if fault == Fault::FatalDrift {
+                    state.process.last_usable_epoch = Some(state.get_replica().get_epoch());
+                }
                 is_lasting = false;
             }
             (Fault::CrashProgram, Some(slot)) => {
+                self.observe_crash(slot);
                 let program = &mut self.slots[slot].process.program;
                 program.perturb_state(self.random.u64(..));
                 program.is_crashing = true;
                 is_lasting = false;
             }
             (Fault::DamageMemory, Some(slot)) => {
-                self.slots[slot].process.program.damage_hash = self.random.u64(1..);
+                let backup = self.matches[match_index].latest_backup;
+                let (hash, spreads) = (self.random.u64(1..), self.has_defect(Defect::SpreadDamage));
+                for slot in backup.filter(|_| spreads).into_iter().chain([slot]) {
+                    self.slots[slot].process.program.damage_hash = hash;
+                }
                 self.matches[match_index].history.damaged_at = now;
                 is_lasting = false;
             }
@@ -218,7 +224,7 @@ impl World {
                 is_lasting = false;
             }
             (Fault::ProlongTick { step_count, step_duration, is_preempted }, Some(slot)) => {
-                // A spare lags, and must begin at the same tick as the members.
+                // A lazy follower lags, and must begin at the same tick as the others.
                 let slots = self.matches[match_index].slots.iter();
                 let preceding_tick =
                     slots.map(|it| self.slots[*it].process.program.tick).fold(0, u32::max);
@@ -301,17 +307,16 @@ impl World {
             (_, None) => return,
         }
         self.disturbances.injected_count += 1;
-        if !matches!(fault, Fault::PersistentDrift | Fault::Migrate { .. }) {
-            let end = self.disturbances.host_fault_ends.entry(host).or_default();
-            *end = ends_at.max(*end);
-        }
         self.note_disturbance(if is_lasting { ends_at } else { now });
     }
 
-    fn kill_process(&mut self, slot: usize) {
-        self.slots[slot].process.is_dead = true;
-        self.slots[slot].history.is_destroyed = true;
-        self.schedule_event(self.now, slot, ReplicaEvent::ProcessFailed("killed".into()));
+    pub fn kill_process(&mut self, slot: usize) {
+        if std::mem::replace(&mut self.slots[slot].process.is_dead, true) {
+            return;
+        }
+        self.remove_witness(slot);
+        let generation = self.slots[slot].process.generation;
+        self.schedule_work(self.now, self.slots[slot].host, Work::ReportExit { slot, generation });
     }
 
     fn damage_spare(&mut self, match_index: usize, host: usize, damage: SpareDamage) {
@@ -326,7 +331,7 @@ impl World {
         drop(processes);
         for slot in self.matches[match_index].slots.clone() {
             let state = &mut self.slots[slot];
-            if state.host != host || state.get_replica().get_role() != Role::Spare {
+            if state.host != host || state.get_replica().get_role() == Role::Primary {
                 continue;
             }
             match damage {
@@ -338,7 +343,10 @@ impl World {
                     }
                     self.note_disturbance(self.now + STOPPED_SPARE_TIME);
                 }
-                _ => state.process.program.perturb_state(self.random.u64(..)),
+                _ => {
+                    self.observe_damage(slot);
+                    self.slots[slot].process.program.perturb_state(self.random.u64(..));
+                }
             }
         }
     }
@@ -368,7 +376,7 @@ impl World {
         if direction != Direction::Outbound {
             self.add_rule(remote_nodes, local_node, impairment, ends_at);
         }
-        // A host that is cut off entirely is as good as dead, so P5 holds for the other member.
+        // A host that is cut off entirely is as good as dead, so P5 holds for the other members.
         if (remote, direction, impairment) == (Remote::All, Direction::Both, Impairment::PARTITION)
         {
             self.disturbances.impaired_paths.truncate(impairment_count);
@@ -391,7 +399,6 @@ impl World {
         if source.contains_node(Node::Players) || destination.contains_node(Node::Players) {
             self.disturbances.player_impairment_time += drained_at - self.now;
         }
-        let is_severe = impairment.loss >= 0.3 || max_delay >= SECOND / 20;
         let is_host_link = |selector| matches!(selector, Selector::One(Node::Host(_)));
         let is_lossy_link = (is_host_link(source) || is_host_link(destination))
             && impairment == Impairment { loss: impairment.loss.min(0.3), ..Impairment::default() };
@@ -399,7 +406,6 @@ impl World {
             source,
             destination,
             drained_at,
-            is_severe,
             is_lossy_link,
         });
         self.note_disturbance(drained_at);

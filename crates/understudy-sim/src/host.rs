@@ -1,13 +1,13 @@
 //! A host, and the part of its agent that drives the failure detector and placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashSet;
 use understudy_core::detector::{Detector, POLL_INTERVAL, PeerHealth};
-use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement};
+use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement, Rank};
 use understudy_core::replica::ReplayPermits;
-use understudy_core::replica::{ReplicaContext, Role};
+use understudy_core::replica::ReplicaContext;
 use understudy_core::transfer::ProcessPool;
 use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
 use understudy_protocol::ids::{AgentId, ContentHash};
@@ -15,6 +15,7 @@ use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRec
 use understudy_protocol::time::HostTime;
 
 use crate::arbiter::{ArbiterClient, Call};
+use crate::busy_shard::BusyShard;
 use crate::network::{Node, PEER_PORT, PLAYER_PORT, get_address_index, get_host_address};
 use crate::queue::{Timer, TimerState};
 use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
@@ -66,9 +67,11 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    /// Returns whether the host is up, and no fault has taken its room for second spares.
-    pub fn accepts_second_spares(&self) -> bool {
-        self.agent.is_some() && self.reserved_percent == 0 && !self.refuses_second_spares
+    /// Returns whether the host is up, and no fault has taken its room for any member.
+    pub fn accepts_any_member(&self) -> bool {
+        self.agent.as_ref().is_some_and(|agent| !agent.detector.get_local_record().is_cordoned)
+            && self.reserved_percent == 0
+            && !self.refuses_second_spares
     }
 }
 
@@ -84,8 +87,8 @@ pub(crate) struct Agent {
     detector_timer: Timer,
     /// The latest time that the detector has been given.
     detector_time: HostTime,
-    /// Heartbeats that are on their way or unread, with their arrival times.
-    heartbeats: Vec<(Time, AgentId, Heartbeat)>,
+    /// Heartbeats that are on their way or unread, in the order of their arrival times.
+    heartbeats: VecDeque<(Time, AgentId, Box<Heartbeat>)>,
     /// Whether the arbiter has answered with the host list.
     pub has_joined: bool,
     pub listed_revision: u64,
@@ -99,6 +102,7 @@ pub(crate) struct Agent {
     pub pool: ProcessPool<PooledProcess>,
     pub transfers: TransferScheduler,
     pub arbiter: ArbiterClient,
+    pub shard: BusyShard,
 }
 
 impl Agent {
@@ -111,11 +115,11 @@ impl Agent {
     /// The agent reads them every 5 ms. Passing each with its arrival time has nearly that effect,
     /// and needs no event for it.
     pub fn read_heartbeats(&mut self, now: Time) -> HostTime {
-        self.heartbeats.sort_by_key(|(arrival, ..)| *arrival);
-        let arrived_count = self.heartbeats.partition_point(|(arrival, ..)| *arrival <= now);
-        for (arrival, sender, heartbeat) in self.heartbeats.drain(..arrived_count) {
+        while let Some((arrival, sender, heartbeat)) =
+            self.heartbeats.pop_front_if(|(arrival, ..)| *arrival <= now)
+        {
             let read_at = self.clock.get_host_time(arrival.max(self.paused_until).min(now));
-            self.detector.handle_heartbeat(read_at.max(self.detector_time), sender, heartbeat);
+            self.detector.handle_heartbeat(read_at.max(self.detector_time), sender, *heartbeat);
         }
         self.detector_time = self.clock.get_host_time(now);
         self.detector_time
@@ -212,7 +216,7 @@ impl World {
             cordoned_until: 0,
             detector_timer: Timer::default(),
             detector_time: now,
-            heartbeats: Vec::new(),
+            heartbeats: VecDeque::new(),
             has_joined: false,
             listed_revision: 0,
             next_poll_at: self.now
@@ -224,6 +228,7 @@ impl World {
             pool: ProcessPool::default(),
             transfers: TransferScheduler::default(),
             arbiter: ArbiterClient::new(self.arbiter.shards.len()),
+            shard: BusyShard::default(),
         }));
         let first_poll_at = self.now + self.random.u64(..20 * MILLISECOND);
         self.wake_detector(host, first_poll_at);
@@ -314,9 +319,10 @@ impl World {
         let agent = self.get_agent_mut(host);
         let host_time = agent.read_heartbeats(now);
         agent.detector.handle_timeout(host_time, |address, heartbeat| {
-            outgoing.push((get_address_index(address), heartbeat));
+            outgoing.push((get_address_index(address), Box::new(heartbeat)));
         });
         let (sender, health_changes) = (agent.identity.agent, agent.detector.take_health_changes());
+        let has_overdue_change = agent.detector.take_overdue_change();
         let next_poll_at = agent.clock.get_true_time(agent.detector.get_next_deadline());
         let pending_probes = agent.heartbeats.iter().filter(|(.., heartbeat)| is_probe(heartbeat));
         let next_poll_at = pending_probes.fold(next_poll_at, |earliest, (arrival, ..)| {
@@ -329,7 +335,7 @@ impl World {
             self.send_heartbeat(host, sender, receiver, heartbeat);
         }
         self.heartbeat_buffer = outgoing;
-        if !health_changes.is_empty() {
+        if has_overdue_change || !health_changes.is_empty() {
             trace_event!(self, "host {host} judges {health_changes:?}");
             let failures =
                 health_changes.iter().filter(|(_, health)| **health == PeerHealth::Failed);
@@ -340,17 +346,44 @@ impl World {
         }
     }
 
-    fn send_heartbeat(&mut self, host: usize, sender: AgentId, receiver: usize, beat: Heartbeat) {
+    fn send_heartbeat(
+        &mut self,
+        host: usize,
+        sender: AgentId,
+        receiver: usize,
+        heartbeat: Box<Heartbeat>,
+    ) {
         let (source, destination) = (Node::Host(host), Node::Host(receiver));
         if self.network.drops_heartbeats(self.now, source, destination) {
             return;
         }
-        for arrival in self.network.route_packet(self.now, source, destination) {
-            let Some(agent) = &mut self.hosts[receiver].agent else { return };
-            agent.heartbeats.push((arrival, sender, beat.clone()));
-            if is_probe(&beat) && agent.paused_until <= arrival {
-                self.wake_detector(receiver, arrival + POLL_INTERVAL.as_nanos() as u64 / 2);
-            }
+        let sent_at = self.now + self.get_link_delay(host, receiver);
+        let mut arrivals = self.network.route_packet(sent_at, source, destination);
+        let Some(arrival) = arrivals.next() else { return };
+        let duplicate = arrivals.next().map(|arrival| (arrival, heartbeat.clone()));
+        self.queue_heartbeat(receiver, arrival, sender, heartbeat);
+        if let Some((arrival, heartbeat)) = duplicate {
+            self.queue_heartbeat(receiver, arrival, sender, heartbeat);
+        }
+    }
+
+    fn queue_heartbeat(
+        &mut self,
+        host: usize,
+        arrival: Time,
+        sender: AgentId,
+        heartbeat: Box<Heartbeat>,
+    ) {
+        let Some(agent) = &mut self.hosts[host].agent else { return };
+        let needs_poll = is_probe(&heartbeat) && agent.paused_until <= arrival;
+        let mut index = agent.heartbeats.len();
+        agent.heartbeats.push_back((arrival, sender, heartbeat));
+        while index > 0 && agent.heartbeats[index - 1].0 > arrival {
+            agent.heartbeats.swap(index - 1, index);
+            index -= 1;
+        }
+        if needs_poll {
+            self.wake_detector(host, arrival + POLL_INTERVAL.as_nanos() as u64 / 2);
         }
     }
 
@@ -362,10 +395,11 @@ impl World {
             load.memory_bytes += process.memory_bytes;
         }
         for slot in self.get_agent(host).slots.iter().map(|slot| &self.slots[*slot]) {
-            match slot.replica.as_ref().map(|replica| replica.get_role()) {
-                Some(Role::Primary) => load.primary_count += 1,
-                Some(Role::Backup) => load.backup_count += 1,
-                _ => load.spare_count += 1,
+            match slot.get_replica().get_rank() {
+                Rank::Primary => load.primary_count += 1,
+                Rank::Backup => load.backup_count += 1,
+                Rank::Spare => load.spare_count += 1,
+                Rank::SecondSpare => continue,
             }
             load.memory_bytes += self.matches[slot.match_index].plan.memory_bytes;
         }

@@ -44,8 +44,6 @@ impl World {
             if agent.is_some_and(|it| rack.get_separation(&it.identity) <= max_separation) {
                 self.excuse_matches_on_host(host);
                 has_restart |= self.stop_host(host, ends_at);
-                let end = self.disturbances.host_fault_ends.entry(host).or_default();
-                *end = ends_at.max(*end);
             }
         }
         has_restart

@@ -3,6 +3,8 @@
 //! lists the faults and the checks.
 
 mod arbiter;
+mod busy_shard;
+mod capacity;
 mod checker;
 mod data_loss;
 mod defects;
@@ -15,17 +17,20 @@ mod host;
 mod host_faults;
 mod network;
 mod player;
+mod process;
 mod program;
 mod queue;
 mod runner;
 pub mod scenario;
 mod slot;
+mod targets;
 pub mod time;
 mod transfer;
 mod world;
 
 pub use self::checker::{Property, Violation};
-pub use self::generator::{Profile, create_spinning_variant, generate_scenario};
+pub use self::generator::{create_spinning_variant, generate_scenario};
 pub use self::runner::{
-    Campaign, Outcome, PageBytes, StoredRecord, run_scenario, run_seeds, run_with_spinning_variant,
+    Campaign, Outcome, PageBytes, RecordKind, StoredRecord, run_scenario, run_seeds,
+    run_with_spinning_variant,
 };

@@ -1,15 +1,17 @@
 //! The command line of the simulator.
 
+use std::error::Error;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-use understudy_sim::fleet::{FleetOptions, format_freezes, simulate_rack_losses};
-use understudy_sim::scenario::{Promises, Scenario};
+use understudy_sim::fleet::{FleetOptions, format_causes, format_freezes, simulate_rack_losses};
+use understudy_sim::scenario::Scenario;
 use understudy_sim::time::{SECOND, Time};
-use understudy_sim::{Profile, create_spinning_variant, run_scenario, run_seeds};
+use understudy_sim::{create_spinning_variant, generate_scenario, run_scenario, run_seeds};
 
 /// Simulates clusters of Understudy under faults, on the production state machines.
 #[derive(Parser)]
@@ -25,65 +27,69 @@ enum Command {
         /// The number of threads.
         #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
         threads: u16,
-        #[command(flatten)]
-        options: GeneratorOptions,
     },
     /// Prints the scenario and the trace of one seed.
     Replay {
         /// The seed.
         seed: u64,
+        /// Takes the scenario of the seed from this file of lines that `export` has printed.
+        #[arg(long, value_name = "FILE")]
+        stored: Option<PathBuf>,
         /// Also prints every message between replicas.
         #[arg(short, long)]
         verbose: bool,
         /// Makes the stopped spares of the scenario spin instead. `run` checks both variants.
         #[arg(long)]
         spinning_spares: bool,
-        #[command(flatten)]
-        options: GeneratorOptions,
     },
-    /// Stops racks of a large fleet, and prints the freeze and the load on each host.
+    /// Prints the scenario of one seed as a line of JSON, which stays valid when the generator changes.
+    Export {
+        /// The seed.
+        seed: u64,
+    },
+    /// Stops hosts of a large fleet, and prints the freeze and the load on each host.
     Fleet(FleetOptions),
-}
-
-#[derive(clap::Args)]
-struct GeneratorOptions {
-    /// The distribution of the scenarios.
-    #[arg(long, value_enum, default_value_t)]
-    profile: Profile,
-    /// The promises that are checked [default: those of the profile]
-    #[arg(long, value_enum)]
-    promises: Option<Promises>,
-}
-
-impl GeneratorOptions {
-    fn generate_scenario(&self, seed: u64) -> Scenario {
-        let scenario = self.profile.generate_scenario(seed);
-        Scenario { promises: self.promises.unwrap_or(scenario.promises), ..scenario }
-    }
 }
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { first_seed, seed_count, threads, options } => {
-            run_range(first_seed, seed_count, threads.into(), &options)
+        Command::Run { first_seed, seed_count, threads } => {
+            run_range(first_seed, seed_count, threads.into())
         }
-        Command::Replay { seed, verbose, spinning_spares, options } => {
-            replay_seed(options.generate_scenario(seed), verbose, spinning_spares)
+        Command::Replay { seed, stored, verbose, spinning_spares } => {
+            match stored.map_or_else(|| Ok(generate_scenario(seed)), |it| load_scenario(&it, seed))
+            {
+                Ok(scenario) => replay_seed(scenario, verbose, spinning_spares),
+                Err(error) => {
+                    eprintln!("cannot load the scenario of seed {seed}: {error}");
+                    false
+                }
+            }
+        }
+        Command::Export { seed } => {
+            let line = serde_json::to_string(&generate_scenario(seed));
+            println!("{}", line.expect("a scenario has only finite numbers"));
+            true
         }
         Command::Fleet(options) => run_fleet(&options),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_range(
-    first_seed: u64,
-    seed_count: u64,
-    thread_count: usize,
-    options: &GeneratorOptions,
-) -> bool {
+fn load_scenario(path: &Path, seed: u64) -> Result<Scenario, Box<dyn Error>> {
+    for line in std::fs::read_to_string(path)?.lines() {
+        let scenario: Scenario = serde_json::from_str(line)?;
+        if scenario.seed == seed {
+            return Ok(scenario);
+        }
+    }
+    Err(format!("no line of {} has it", path.display()).into())
+}
+
+fn run_range(first_seed: u64, seed_count: u64, thread_count: usize) -> bool {
     let started_at = Instant::now();
     let seeds = first_seed..first_seed.saturating_add(seed_count);
-    let campaign = run_seeds(seeds, thread_count, |seed| options.generate_scenario(seed));
+    let campaign = run_seeds(seeds, thread_count, generate_scenario);
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {violation}");
     }
@@ -137,12 +143,20 @@ fn run_fleet(options: &FleetOptions) -> bool {
     };
     println!("Simulated: {} matches, {options:?}", report.match_count);
     let convert_to_seconds = |time: Time| time as f64 / SECOND as f64;
+    if !report.warm_up_freezes.is_empty() {
+        let counts = &report.primary_counts;
+        println!("warm-up: freeze {}", format_freezes(&report.warm_up_freezes));
+        println!("warm-up: triggers {}", format_causes(&report.warm_up_takeover_causes));
+        println!("warm-up: {} to {} primaries on a host", counts[0], counts[counts.len() - 1]);
+    }
     for loss in &report.losses {
-        println!("affected: freeze {}", format_freezes(&loss.affected_freezes));
-        println!("sampled unaffected: freeze {}", format_freezes(&loss.unaffected_freezes));
+        println!("lost their primary: freeze {}", format_freezes(&loss.affected_freezes));
+        println!("lost only followers: freeze {}", format_freezes(&loss.follower_freezes));
+        println!("lost nothing: freeze {}", format_freezes(&loss.unaffected_freezes));
+        println!("triggers: {}", format_causes(&loss.takeover_causes));
         match loss.restaging_time.map(convert_to_seconds) {
-            Some(seconds) => println!("every match had a spare after {seconds:.1} s"),
-            None => println!("some matches had no spare before the next loss"),
+            Some(seconds) => println!("every match had all its copies after {seconds:.1} s"),
+            None => println!("some matches still lacked a copy when the run went on"),
         }
     }
     println!(
@@ -151,7 +165,7 @@ fn run_fleet(options: &FleetOptions) -> bool {
         report.migration_count
     );
     println!("failure verdicts: {:?}", report.verdicts);
-    println!("replaced members: {:?}", report.repairs);
+    println!("takeovers: {:?}", report.repairs);
     let partner_counts = &report.partner_counts;
     println!(
         "per host: {} to {} partners, {:.0} heartbeats/s, {:.2} arbiter requests/s",

@@ -117,6 +117,8 @@ pub(crate) struct Program {
     pub noise_hash: u64,
     /// A hash of the damage to the last slice of the memory, on which no output depends.
     pub damage_hash: u64,
+    /// Whether a fault has changed this process alone, or the one of which it is a copy.
+    pub is_damaged: bool,
     digest_cursor: u64,
     pub is_crashing: bool,
     pub skips_slow_tick: bool,

@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use understudy_protocol::records::{MatchOutcome, ReconfigurationCause};
+use understudy_protocol::replication::TakeoverCause;
 
 use crate::checker::{Property, Violation};
 use crate::generator::create_spinning_variant;
@@ -17,12 +18,13 @@ const CHECK_INTERVAL: Time = 50 * MILLISECOND;
 /// Every run lasts at least this long.
 const MIN_DURATION: Time = 1_500 * MILLISECOND;
 
-/// The time after the last fault in which a match must be staged again. A transfer may first need the
+/// The time after the last fault in which a match must have all its copies again. A transfer may first need the
 /// 20 s timeout of its link.
 const RECOVERY_TIMEOUT: Time = 30 * SECOND;
 
-/// The same for the candidate of an abandoned start, which waits 60 s for a claim.
-const START_RECOVERY_TIMEOUT: Time = 70 * SECOND;
+/// The same for the learner of an abandoned start, which waits 60 s for a claim, and for the move of a
+/// crowded member to a host that a failed transfer has excluded.
+const LONG_RECOVERY_TIMEOUT: Time = 70 * SECOND;
 
 /// The time for which every match must look recovered before its members may no longer change. A
 /// drift, or a request for a migration, takes a while to show.
@@ -45,14 +47,42 @@ pub struct PageBytes {
     pub foreground: u64,
 }
 
+/// How a record differs from the preceding one of its match.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RecordKind {
+    /// It is the first.
+    Start,
+    /// It has another primary.
+    Takeover,
+    /// It omits a follower, and may name another instead.
+    Removal,
+    /// It has the same members in another order.
+    Exchange,
+    /// It only adds followers, or changes the counters.
+    Addition,
+    /// It has an end.
+    End,
+}
+
+impl RecordKind {
+    /// Returns whether a member has lost its index in the record.
+    pub fn is_reconfiguration(self) -> bool {
+        matches!(self, Self::Takeover | Self::Removal | Self::Exchange)
+    }
+}
+
 /// A record that the arbiter has stored.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct StoredRecord {
     /// The true time of the write.
     pub stored_at: Time,
+    /// When a replica sent the claim, which a pause of its host can then hold up. For other writes it is `stored_at`.
+    pub requested_at: Time,
+    /// How it differs from the preceding record of its match.
+    pub kind: RecordKind,
     /// The hosts of the members, the primary first.
     pub member_hosts: Vec<usize>,
-    /// The host of the member of the preceding record that this one omits.
+    /// The host of the former primary, or of a member of the preceding record that this one omits.
     pub replaced_host: Option<usize>,
     /// The cause in the record.
     pub cause: ReconfigurationCause,
@@ -75,18 +105,30 @@ pub struct Outcome {
     pub trace_digest: u64,
     /// The number of faults that found their target.
     pub fault_count: u64,
-    /// The number of changes of members.
+    /// The number of takeovers, and of changes that remove or exchange members.
     pub reconfiguration_count: u64,
+    /// The number of takeovers.
+    pub takeover_count: u64,
+    /// The trigger of each takeover whose winner has learned of it, in order.
+    pub takeover_causes: Vec<TakeoverCause>,
+    /// The undecided votes in the last record of the first match.
+    pub undecided_count: u32,
+    /// The copies that the same record counts for drift.
+    pub drift_count: u32,
+    /// Those that it counts for a preemption.
+    pub preemption_count: u32,
     /// The number of updates that players have received.
     pub update_count: u64,
     /// The bytes of pages that transfers have sent.
     pub page_bytes: PageBytes,
     /// The records that the arbiter has stored, in order.
     pub records: Vec<StoredRecord>,
-    /// The host of the last ready spare of the first match, or of a later transfer for one.
+    /// The host of `Target::Spare` in the first match at the end.
     pub spare_host: Option<usize>,
-    /// The hosts of the listed members of the first match at the end, the primary first.
+    /// The hosts of the members of the first match at the end, the primary first.
     pub member_hosts: Vec<usize>,
+    /// The number of replicas that have exported final files.
+    pub export_count: usize,
     /// The number of gateways that have received a frame.
     pub gateway_count: usize,
     /// The longest time between two updates of a player, or of a gateway that has not been paused.
@@ -103,6 +145,22 @@ pub struct Outcome {
     pub clock_lag: Time,
     /// Whether the last primary of the first match has a state that a fault has changed.
     pub is_primary_damaged: bool,
+    /// Whether the first match is lost, which the checks accept beyond the faults of P6. No member may be left to record that.
+    pub is_lost: bool,
+}
+
+impl Outcome {
+    /// Returns the takeovers, and the records that remove or exchange members.
+    pub fn list_changes(&self) -> Vec<&StoredRecord> {
+        self.records.iter().filter(|record| record.kind.is_reconfiguration()).collect()
+    }
+
+    /// Returns the last record before the first of [`Self::list_changes`], or before the end.
+    pub fn get_initial_record(&self) -> &StoredRecord {
+        let is_growth = |kind| matches!(kind, RecordKind::Start | RecordKind::Addition);
+        let records = self.records.iter().take_while(|record| is_growth(record.kind));
+        records.last().expect("the match has started")
+    }
 }
 
 /// Runs `scenario` until its faults are over and all matches have recovered.
@@ -139,6 +197,12 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         trace_digest: world.trace_digest,
         fault_count: world.disturbances.injected_count as u64,
         reconfiguration_count: world.count_reconfigurations(),
+        takeover_count: (world.stored_records.iter())
+            .filter(|record| record.kind == RecordKind::Takeover)
+            .count() as u64,
+        undecided_count: world.arbiter.get_record(0).map_or(0, |record| record.undecided_count),
+        drift_count: world.arbiter.get_record(0).map_or(0, |record| record.drift_count),
+        preemption_count: world.arbiter.get_record(0).map_or(0, |record| record.preemption_count),
         update_count: histories().map(|history| u64::from(history.update_count)).sum(),
         page_bytes: world.page_bytes,
         records: world.stored_records.clone(),
@@ -147,10 +211,13 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             let program = &world.slots[world.find_members(record)[0]].process.program;
             (program.noise_hash, program.damage_hash) != (0, 0)
         }),
-        spare_host: world.matches[0].latest_spare_host,
-        member_hosts: (world.matches[0].history.listed_members.iter())
-            .map(|slot| world.slots[*slot].host)
-            .collect(),
+        is_lost: world.arbiter.get_record(0).is_some_and(|record| match &record.end {
+            Some(end) => end.outcome == MatchOutcome::Lost,
+            None => !world.find_primary(0).is_some_and(|primary| primary.is_protected()),
+        }),
+        spare_host: world.find_spare_host(0),
+        member_hosts: world.list_members(0).iter().map(|slot| world.slots[*slot].host).collect(),
+        export_count: world.slots.iter().filter(|slot| slot.history.has_exported_files).count(),
         gateway_count: world
             .players
             .iter()
@@ -160,6 +227,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             .map(|player| player.history.longest_gap)
             .max()
             .unwrap_or(0),
+        takeover_causes: world.takeover_causes.clone(),
         longest_reported_freeze: world.longest_reported_freeze,
         report_count: world.report_count,
         history_entry_count: world.history_entries.len(),
@@ -188,7 +256,14 @@ fn check_recovery(world: &mut World, calm_since: Time) -> bool {
         let result = world.check_recovery(match_index, calm_since);
         has_recovered &= result.is_ok();
         let has_record = world.arbiter.get_record(match_index).is_some();
-        let timeout = if has_record { RECOVERY_TIMEOUT } else { START_RECOVERY_TIMEOUT };
+        let history = &mut world.matches[match_index].history;
+        history.was_crowded |= result.as_ref().is_err_and(|it| it.property == Property::Placement);
+        let is_crowded = history.was_crowded;
+        // A transfer that a vote has held up fails, and excludes its host, only after that vote.
+        let calm_since =
+            if is_crowded { calm_since.max(history.vote_awaited_at) } else { calm_since };
+        let timeout =
+            if has_record && !is_crowded { RECOVERY_TIMEOUT } else { LONG_RECOVERY_TIMEOUT };
         if world.now - calm_since > timeout {
             world.record_result(result);
         }
@@ -222,7 +297,9 @@ pub fn run_seeds(
 ) -> Campaign {
     let (next_seed, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
     let run_seed = |seed| {
-        let result = run_with_spinning_variant(generate_scenario(seed));
+        let scenario = generate_scenario(seed);
+        let result = std::panic::catch_unwind(|| run_with_spinning_variant(scenario))
+            .unwrap_or_else(|_| Err(Property::NoPanic.create_violation("see above".into())));
         let mut campaign = campaign.lock().expect("no code panics while it holds the lock");
         match result {
             Ok(outcome) => {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
-pub use understudy_protocol::spare::SpareMode;
 
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -11,7 +11,7 @@ use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 pub const MEBIBYTE: u64 = 1 << 20;
 
 /// Everything that determines a run.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Scenario {
     /// The seed of all delays, losses and identifiers.
     pub seed: u64,
@@ -23,37 +23,19 @@ pub struct Scenario {
     pub faults: Vec<PlannedFault>,
     /// A deliberate error in the simulated environment, which a checker must report.
     pub defect: Option<Defect>,
-    /// The promises that the checkers enforce.
-    pub promises: Promises,
-}
-
-/// A set of promises.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Promises {
-    /// P1 to P5, which a primary and one backup can keep.
-    #[default]
-    Pair,
-    /// Also P6, P5 behind a lossy link, and no late tick after the fault of one follower.
-    Quorum,
 }
 
 impl Scenario {
     /// Creates a scenario with one match of two players, on `host_count` hosts in separate racks.
     pub fn new(seed: u64, host_count: usize, faults: Vec<PlannedFault>) -> Self {
         let cluster = Cluster { host_count, rack_count: host_count, ..Cluster::default() };
-        Self {
-            seed,
-            cluster,
-            matches: vec![MatchPlan::default()],
-            faults,
-            defect: None,
-            promises: Promises::default(),
-        }
+        Self { seed, cluster, matches: vec![MatchPlan::default()], faults, defect: None }
     }
 }
 
 /// The hosts and their network.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Cluster {
     /// The number of hosts.
     pub host_count: usize,
@@ -91,8 +73,33 @@ impl Default for Cluster {
     }
 }
 
+/// The copies that a match aims for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copies {
+    /// Two members.
+    Two,
+    /// Two members, and pages on a third host.
+    Pages,
+    /// Three members.
+    Three,
+    /// Four members.
+    Four,
+}
+
+impl Copies {
+    /// Returns the number of members.
+    pub fn get_member_count(self) -> usize {
+        match self {
+            Self::Two | Self::Pages => 2,
+            Self::Three => 3,
+            Self::Four => 4,
+        }
+    }
+}
+
 /// One match and the behaviour of its program.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct MatchPlan {
     /// The time of the start request, unless [`Fault::StartMatch`] makes it.
     pub start_at: Option<Time>,
@@ -122,8 +129,8 @@ pub struct MatchPlan {
     pub memory_bytes: u64,
     /// The part of the memory that differs from a staged spare.
     pub changing_bytes: u64,
-    /// What the spare holds.
-    pub spare_mode: SpareMode,
+    /// The copies that the match aims for.
+    pub copies: Copies,
     /// Whether the program exchanges frames with a gateway, and listens only once it has read the first.
     pub has_gateway: bool,
 }
@@ -145,14 +152,14 @@ impl Default for MatchPlan {
             preemption_tick: None,
             memory_bytes: 4 * MEBIBYTE,
             changing_bytes: MEBIBYTE / 2,
-            spare_mode: SpareMode::Replay,
+            copies: Copies::Three,
             has_gateway: false,
         }
     }
 }
 
 /// A fault with its time and its target.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct PlannedFault {
     /// When it happens.
     pub trigger: Trigger,
@@ -167,7 +174,7 @@ pub struct PlannedFault {
 }
 
 /// The time of a fault.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum Trigger {
     /// A fixed time.
     At(Time),
@@ -183,62 +190,64 @@ pub enum Trigger {
 }
 
 /// The stages of a reconfiguration that are visible outside a replica.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// A member has started to prepare a candidate: it asks the spare for its position, or starts a
-    /// transfer that players wait for.
-    SeedingStarted,
-    /// It has ordered a snapshot.
-    SnapshotOrdered,
-    /// The replica from that snapshot runs.
-    CandidateCreated,
-    /// The member has sealed the epoch.
-    Sealed,
-    /// It has sent its claim.
+    /// A follower suspects the primary, and polls the others.
+    Suspected,
+    /// A member has sent a claim.
     ClaimSent,
     /// The arbiter has stored the claim.
     ClaimStored,
-    /// The member has resumed output.
+    /// The winner has sealed the earlier epochs, and adopted the log.
+    Sealed,
+    /// The primary has started a transfer that players wait for.
+    SeedingStarted,
+    /// It has ordered a snapshot.
+    SnapshotOrdered,
+    /// The process from that snapshot runs.
+    CandidateCreated,
+    /// The primary has resumed output.
     Resumed,
-    /// The primary has started a transfer that creates a spare.
+    /// The primary has started a transfer in the background.
     StagingStarted,
 }
 
 impl Stage {
     /// All stages, in order.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
+        Self::Suspected,
+        Self::ClaimSent,
+        Self::ClaimStored,
+        Self::Sealed,
         Self::SeedingStarted,
         Self::SnapshotOrdered,
         Self::CandidateCreated,
-        Self::Sealed,
-        Self::ClaimSent,
-        Self::ClaimStored,
         Self::Resumed,
         Self::StagingStarted,
     ];
 }
 
 /// A host, and its replica of the match if it has one. A fault without a target does not happen.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
     /// The primary in the record of the arbiter.
     Primary,
-    /// The backup in that record.
+    /// The follower that runs each step at once, or the first follower if the primary has none.
     Backup,
-    /// The member with this index in the listing of the match: those of the record, then the spares.
+    /// The member with this index in the record.
     Member(usize),
     /// The replica that most recently reached a [`Stage`].
     Seeder,
-    /// The host that a member has most recently prepared for its claim.
+    /// The target of the latest transfer that players have waited for, or else `Spare`.
     Candidate,
-    /// The spare of the primary, or the host on which it creates one.
+    /// The first follower other than `Backup`, or else the target of the latest background transfer.
     Spare,
     /// The host with this index.
     Host(usize),
 }
 
 /// The directions in which a network fault affects its target.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Direction {
     /// Packets from the target.
     Outbound,
@@ -249,7 +258,7 @@ pub enum Direction {
 }
 
 /// The other end of the paths that a network fault affects.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Remote {
     /// Hosts, players and the arbiter.
     All,
@@ -264,7 +273,7 @@ pub enum Remote {
 }
 
 /// A stall that repeats.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stall {
     /// The time between the starts of two stalls.
     pub interval: Time,
@@ -272,8 +281,19 @@ pub struct Stall {
     pub duration: Time,
 }
 
+/// The times of a shard that lacks CPU.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    /// The time for which each turn of its event loop waits for a core, or works for matches outside the scenario.
+    pub min_wait: Time,
+    /// The mean of a further, exponential wait.
+    pub mean_wait: Time,
+    /// The time that a turn takes for each follower with work. A primary takes three times as long.
+    pub advance_duration: Time,
+}
+
 /// A set of hosts that fail together.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FailureDomain {
     /// A rack.
     Rack,
@@ -282,7 +302,8 @@ pub enum FailureDomain {
 }
 
 /// What a faulty path does to packets.
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Impairment {
     /// The probability that a packet is lost.
     pub loss: f64,
@@ -311,7 +332,7 @@ impl Impairment {
 }
 
 /// The damage to a spare. In one that replays the log, each kind of wrong page makes it drift.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SpareDamage {
     /// The process has died.
     Dead,
@@ -330,7 +351,7 @@ pub enum SpareDamage {
 }
 
 /// A fault, or a command of an operator or a player.
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Fault {
     /// The host stops silently. It stays down if at least two others are up, and restarts if not.
     Crash,
@@ -345,6 +366,8 @@ pub enum Fault {
     Pause,
     /// The host lacks CPU, so its agent and its match processes do not run during the stalls.
     StarveHost(Stall),
+    /// The shard of the host lacks CPU, while its heartbeats are on time.
+    OverloadShard(ShardLoad),
     /// The match process dies.
     KillProcess,
     /// The match process does not run.
@@ -361,6 +384,8 @@ pub enum Fault {
     GlobalNetwork(Impairment),
     /// The arbiter receives no request.
     ArbiterOutage,
+    /// Each request to the arbiter waits this long before it is executed.
+    DelayArbiter(Time),
     /// The arbiter answers reads, and no request that writes.
     ArbiterWriteOutage,
     /// The arbiter loses the latest claims of each match. At the end of the fault, an operator restores each
@@ -371,6 +396,9 @@ pub enum Fault {
     },
     /// The state of the match process changes once, outside the log.
     Drift,
+    /// Like `Drift`, and the process fails on the first record that it runs in a later epoch. The records of an
+    /// intact process need not fit its state.
+    FatalDrift,
     /// The program gets SIGSEGV in its next step, in this process only.
     CrashProgram,
     /// The last slice of the memory of the match process changes. No output shows it.
@@ -414,7 +442,7 @@ pub enum Fault {
     CordonWithoutDrain,
     /// Other matches reserve this percentage of the memory of the host, for the rest of the run.
     ReserveMemory(u64),
-    /// The host has no room for second spares for the rest of the run, which its load does not show.
+    /// The host has no room for a fourth member for the rest of the run, which its load does not show.
     RefuseSecondSpares,
     /// The program gets SIGTERM, and exits.
     Terminate,
@@ -435,10 +463,22 @@ pub enum Fault {
 }
 
 /// A deliberate error in the simulated environment.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Defect {
-    /// The network replaces the step and the digest of a follower with those of its leader.
+    /// After the first fault, the network makes each follower confirm all digests, and hides its results.
     ForgedAcknowledgement,
+    /// After the first fault, the network drops the log for a lazy follower, and acknowledges it.
+    ForgedStorage,
+    /// The network drops each answer to a seal.
+    DroppedSeal,
+    /// After the first fault, the network reports that no follower has a process.
+    HiddenProcess,
+    /// After the first fault, the messages of a lazy follower take 40 ms longer.
+    SlowSpare,
+    /// Damage to the memory of a process also hits the backup, unknown to the checkers.
+    SpreadDamage,
+    /// Placement never returns a host in the third rack.
+    HiddenRack,
     /// A program applies one input twice.
     DoubledInput,
     /// A program omits one update.
@@ -449,15 +489,15 @@ pub enum Defect {
     UnconditionalSwap,
     /// The arbiter takes 4 s for a claim after the first.
     SlowArbiter,
-    /// The network dismisses every candidate when it is claimed.
+    /// The network dismisses every learner when it is claimed.
     ForgedDismissal,
     /// A host keeps its retired replicas.
     RetainedReplica,
     /// A host gives its replicas a clock that stops after 1 s.
     StoppedClock,
-    /// A host reports a healthy peer as failed.
+    /// Each host reports the healthy primary as failed.
     FalseVerdict,
-    /// No transfer that creates a spare ever finishes.
+    /// No background transfer ever finishes.
     StuckStaging,
     /// A fetch of content succeeds without the content.
     MissingContent,

@@ -45,3 +45,8 @@ impl Clock {
         ((time.0.saturating_sub(self.offset) as f64 / self.rate) as u64).saturating_add(3)
     }
 }
+
+/// Returns a duration from the exponential distribution with `mean`.
+pub(crate) fn sample_exponential(random: &mut fastrand::Rng, mean: Time) -> Time {
+    (-(1.0 - random.f64()).ln() * mean as f64) as Time
+}

@@ -3,21 +3,22 @@
 //!
 //! A transfer is one value that moves between its two hosts, and does one phase at each stop.
 
+mod source;
+mod target;
+
 use understudy_core::replica::{
-    Prerequisites, Replica, ReplicaEvent, TRANSFER_PROGRESS_INTERVAL, TransferKind,
-    TransferProgress, TransferRequest, URGENT_FILE_TIMEOUT,
+    Prerequisites, ReplicaEvent, TRANSFER_PROGRESS_INTERVAL, TransferProgress, TransferRequest,
+    URGENT_FILE_TIMEOUT,
 };
 use understudy_core::transfer::{
-    IncomingTransfer, Refusal, RepairChunk, RepairSchedule, TransferPriority, TransferQueue,
-    check_replicas,
+    IncomingTransfer, RepairSchedule, TransferId, TransferPriority, TransferQueue,
 };
-use understudy_protocol::ids::{AgentId, ContentHash, MatchId, ReplicaId};
+use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::records::HostIdentity;
 
-use crate::checker::Property;
 use crate::network::{Node, get_address_index};
 use crate::program::Program;
-use crate::scenario::{Defect, MEBIBYTE, SpareDamage, Stage};
+use crate::scenario::{Defect, SpareDamage};
 use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
 
@@ -29,10 +30,7 @@ const LINK_TIMEOUT: Time = 20 * SECOND;
 const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
 const MAX_RETRANSMISSION_TIMEOUT: Time = 120 * SECOND;
 
-const PROCESS_START_TIME: Time = 5 * MILLISECOND;
-const STOPPED_PROCESS_DETECTION_TIME: Time = 80 * MILLISECOND;
 const SNAPSHOT_TIME: Time = 2 * MILLISECOND;
-const RESTORE_TIME: Time = MILLISECOND;
 
 /// A process that holds pages and runs nothing.
 #[derive(Debug)]
@@ -97,7 +95,6 @@ impl Transfer {
 /// A transfer of pages that its replica has not cancelled.
 pub(crate) struct Task {
     request: IncomingTransfer,
-    is_incremental: bool,
     /// The next periodic report.
     progress: TransferProgress,
     pub target: (usize, AgentId),
@@ -112,8 +109,8 @@ pub(crate) struct Task {
 pub(crate) struct TransferScheduler {
     queue: TransferQueue<Box<Transfer>>,
     pub repairs: RepairSchedule,
-    sending_until: Time,
-    receiving_until: Time,
+    pub sending_until: Time,
+    pub receiving_until: Time,
 }
 
 impl World {
@@ -145,19 +142,14 @@ impl World {
 
     pub fn start_transfer(&mut self, slot: usize, request: TransferRequest) {
         let memory_bytes = self.matches[self.slots[slot].match_index].plan.memory_bytes;
-        let priority = TransferPriority::from_request(&request, memory_bytes);
-        let TransferRequest { replica: id, target, kind, replaced, is_incremental, prerequisites } =
-            request;
-        let (host, match_index) = (self.slots[slot].host, self.slots[slot].match_index);
-        let (match_id, epoch) =
-            (MatchId(match_index as u64), self.slots[slot].get_replica().get_epoch());
-        let request = IncomingTransfer { match_id, epoch, id, kind, replaced, is_incremental };
+        let TransferRequest { transfer: request, target, prerequisites } = request;
+        let priority = TransferPriority::from_transfer(&request, memory_bytes);
+        let (host, IncomingTransfer { id, kind, .. }) = (self.slots[slot].host, request);
         let mut transfer = self.create_transfer(slot, Purpose::Pages(request), &target);
         transfer.prerequisites = Some(prerequisites);
         let reported_at = (!kind.is_queued()).then_some(self.now);
         let task = Task {
             request,
-            is_incremental,
             progress: TransferProgress::Advanced,
             target: transfer.target,
             waiting: None,
@@ -206,7 +198,7 @@ impl World {
     /// Tells each transfer from `source` to `target` that its path moves data.
     fn report_path_progress(&mut self, source: usize, target: (usize, AgentId)) {
         let interval = TRANSFER_PROGRESS_INTERVAL.as_nanos() as Time;
-        for index in 0..self.get_agent(source).slots.len() {
+        for index in 0..self.hosts[source].agent.as_ref().map_or(0, |agent| agent.slots.len()) {
             let slot = self.get_agent(source).slots[index];
             if let Some(task) = &mut self.slots[slot].transfer
                 && task.target == target
@@ -336,263 +328,11 @@ impl World {
         self.deliver_event(transfer.slot, event);
     }
 
-    fn open_transfer(&mut self, transfer: Box<Transfer>, request: IncomingTransfer) {
-        let (now, host) = (self.now, transfer.target.0);
-        let mut slots = self.matches[transfer.match_index].slots.clone();
-        slots.retain(|slot| self.slots[*slot].host == host);
-        let mut replicas: Vec<_> =
-            slots.iter().map(|slot| self.slots[*slot].replica.take()).collect();
-        let is_draining = now < self.get_agent(host).cordoned_until;
-        let result = check_replicas(
-            self.get_agent(host).clock.get_host_time(now),
-            &request,
-            is_draining,
-            replicas.iter_mut().flatten().map(Box::as_mut),
-        );
-        let should_discard = replicas.iter().flatten().any(|it| request.should_discard_process(it));
-        for (slot, replica) in slots.into_iter().zip(replicas) {
-            self.slots[slot].replica = replica;
-            self.advance_replica(slot);
-        }
-        if should_discard {
-            self.get_agent_mut(host).pool.evict_process(request.match_id, |_| true);
-        }
-        let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
-        let has_no_room =
-            self.hosts[host].refuses_second_spares && request.kind == TransferKind::SecondSpare;
-        let result = if has_no_room { Err(Refusal::NoRoom) } else { result };
-        let agent = self.get_agent_mut(host);
-        let (host_time, is_new) =
-            (agent.clock.get_host_time(now), !agent.pool.has_process(request.match_id));
-        if result.is_ok() && is_new {
-            let process = PooledProcess { memory_bytes, copied_bytes: 0, damage: None };
-            agent.pool.insert_process(host_time, request.match_id, request.epoch, process);
-        }
-        agent.is_load_stale = true;
-        match result.and_then(|()| agent.pool.acquire_process(host_time, &request).map(drop)) {
-            Ok(()) => {
-                let delay = if is_new { PROCESS_START_TIME } else { 0 };
-                self.schedule_phase(transfer, Phase::BuildManifest, delay);
-            }
-            Err(refusal) => {
-                let result = self.check_refusal(&request, refusal);
-                self.record_result(result);
-                self.send_phase(transfer, Phase::Report(TransferProgress::Refused(refusal)), 0)
-            }
-        }
-    }
-
-    /// Runs a phase that needs the process on the target.
-    fn call_process(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {
-        let (now, plan) = (self.now, self.matches[transfer.match_index].plan);
-        let agent = self.get_agent_mut(transfer.target.0);
-        let host_time = agent.clock.get_host_time(now);
-        let Some(process) = agent.pool.use_process(host_time, &request) else {
-            return self.fail_transfer(transfer, 0);
-        };
-        let is_restoring = transfer.phase == Phase::Finish && transfer.snapshot.is_some();
-        let failure_delay = match process.damage {
-            Some(SpareDamage::Dead) => Some(0),
-            Some(SpareDamage::Unloadable) if is_restoring => Some(0),
-            Some(SpareDamage::Stopped | SpareDamage::Spinning) => {
-                Some(STOPPED_PROCESS_DETECTION_TIME)
-            }
-            _ => None,
-        };
-        if let Some(delay) = failure_delay {
-            agent.pool.take_process(&request);
-            return self.fail_transfer(transfer, delay);
-        }
-        let delivery =
-            Phase::Report(TransferProgress::Delivered { byte_count: transfer.sent_bytes });
-        match transfer.phase {
-            Phase::LoadChunk(byte_count) => {
-                process.copied_bytes = plan.memory_bytes.min(process.copied_bytes + byte_count);
-                if request.kind == TransferKind::Foreground {
-                    agent.transfers.repairs.record_received_chunk(host_time, request.id);
-                }
-                if !request.kind.is_queued() {
-                    let host_time = agent.read_heartbeats(now);
-                    agent.detector.handle_transfer_data(host_time, transfer.source.1);
-                }
-                self.schedule_phase(transfer, Phase::SendChunk, 0);
-            }
-            Phase::BuildManifest => {
-                transfer.remaining_bytes = plan.memory_bytes - process.copied_bytes
-                    + process.copied_bytes.min(plan.changing_bytes);
-                // A new spare that holds all pages gets the changed ones only with its snapshot.
-                if matches!(request.kind, TransferKind::Background | TransferKind::SecondSpare)
-                    && process.copied_bytes == plan.memory_bytes
-                {
-                    transfer.remaining_bytes = 0;
-                }
-                self.copy_prerequisites(&transfer);
-                self.send_phase(transfer, Phase::SendChunk, 0);
-            }
-            _ if is_restoring => {
-                let is_corrupt = process.damage == Some(SpareDamage::Corrupt);
-                agent.pool.take_process(&request);
-                if request.kind.is_queued() && self.has_defect(Defect::StuckStaging) {
-                    return;
-                }
-                self.start_replica(&mut transfer, is_corrupt);
-                self.send_phase(transfer, delivery, 0);
-            }
-            _ => {
-                agent.pool.release_process(host_time, &request, true);
-                if !self.has_defect(Defect::StuckStaging) {
-                    self.send_phase(transfer, delivery, 0);
-                }
-            }
-        }
-    }
-
-    fn copy_prerequisites(&mut self, transfer: &Transfer) {
-        let Some(prerequisites) = &transfer.prerequisites else { return };
-        let disk = &mut self.hosts[transfer.target.0].disk;
-        disk.contents.extend(prerequisites.contents.iter().map(|content| content.hash));
-        let length = disk.console_lengths.entry(transfer.match_index).or_default();
-        *length = prerequisites.artifact_lengths[0].max(*length);
-    }
-
-    fn start_replica(&mut self, transfer: &mut Transfer, is_corrupt: bool) {
-        self.copy_prerequisites(transfer);
-        let Some(Snapshot { program: Some(mut program), state }) = transfer.snapshot.take() else {
-            unreachable!("a transfer creates a replica only after its snapshot");
-        };
-        if is_corrupt {
-            program.perturb_state(self.random.u64(..));
-            self.note_disturbance(self.now);
-            self.excuse_match(transfer.match_index);
-        }
-        let host = transfer.target.0;
-        let now = self.get_agent(host).clock.get_host_time(self.now);
-        let replica = Replica::from_snapshot(now, &self.create_context(host), &state)
-            .expect("the core accepts its own snapshots");
-        if replica.get_executed_step() != program.step {
-            let message = format!(
-                "the pages are of step {}, and the state of step {}",
-                program.step,
-                replica.get_executed_step()
-            );
-            return self.report_violation(Property::OrderedLog, message);
-        }
-        self.add_slot(host, replica, program);
-        self.reach_stage(transfer.slot, Stage::CandidateCreated);
-    }
-
-    fn send_chunk(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {
-        let (now, slot, source) = (self.now, transfer.slot, transfer.source.0);
-        self.report_path_progress(source, transfer.target);
-        let is_precopying = request.kind.is_queued() && transfer.remaining_bytes > 0;
-        if request.kind != TransferKind::Staging && transfer.snapshot.is_none() && !is_precopying {
-            let changing_bytes = self.matches[transfer.match_index].plan.changing_bytes;
-            transfer.remaining_bytes = transfer.remaining_bytes.max(changing_bytes);
-            transfer.sent_bytes = 0;
-            self.slots[slot].transfer.as_mut().expect("it is not cancelled").waiting =
-                Some(transfer);
-            return self.deliver_progress(slot, request.id, TransferProgress::TargetReady);
-        }
-        if transfer.remaining_bytes == 0 {
-            self.get_agent_mut(source).transfers.repairs.remove_repair(request.id);
-            let has_snapshot = transfer.snapshot.is_some();
-            self.send_phase(transfer, Phase::Finish, if has_snapshot { RESTORE_TIME } else { 0 });
-            return self.deliver_progress(slot, request.id, TransferProgress::SnapshotRead);
-        }
-        for host in [source, transfer.target.0] {
-            let Some(agent) = &mut self.hosts[host].agent else { continue };
-            let [host_time, ready_at] =
-                [now, transfer.phase_started_at].map(|time| agent.clock.get_host_time(time));
-            if request.kind.is_queued()
-                && let Some(delay) = agent.transfers.repairs.get_yield_time(host_time, ready_at)
-            {
-                let delay = delay.as_nanos() as Time + MILLISECOND;
-                return self.schedule_phase(transfer, Phase::SendChunk, delay);
-            }
-        }
-
-        // A chunk occupies the links of both hosts. Transfers take turns, which shares them equally.
-        let rate = self.scenario.cluster.link_bytes_per_second;
-        let byte_count = transfer.remaining_bytes.min((MEBIBYTE / 2).max(rate / 1_000));
-        let match_bytes = self.matches[transfer.match_index].plan.memory_bytes;
-        if request.kind == TransferKind::Foreground
-            && let Some(delay) = self.get_repair_delay(slot, match_bytes, byte_count)
-        {
-            return self.schedule_phase(transfer, Phase::SendChunk, delay);
-        }
-        if (transfer.sent_bytes..transfer.sent_bytes + byte_count).contains(&(match_bytes / 2))
-            && let Some(task) = &mut self.slots[slot].transfer
-        {
-            task.progress = TransferProgress::HalfSent;
-        }
-        let duration = (u128::from(byte_count) * u128::from(SECOND) / u128::from(rate)) as Time;
-        transfer.remaining_bytes -= byte_count;
-        transfer.sent_bytes += byte_count;
-        self.page_bytes.total += byte_count;
-        if self.disturbances.ends_at.is_some() {
-            self.page_bytes.since_first_fault += byte_count;
-        }
-        let record = self.arbiter.get_record(transfer.match_index);
-        if request.kind == TransferKind::Foreground
-            && record.is_some_and(|it| it.epoch == request.epoch)
-        {
-            self.page_bytes.foreground += byte_count;
-        }
-        let sending_until = &mut self.get_agent_mut(source).transfers.sending_until;
-        *sending_until = now.max(*sending_until) + duration;
-        let mut arrival = *sending_until;
-        if let Some(agent) = &mut self.hosts[transfer.target.0].agent {
-            agent.transfers.receiving_until = now.max(agent.transfers.receiving_until) + duration;
-            arrival = arrival.max(agent.transfers.receiving_until);
-        }
-        self.send_phase(transfer, Phase::LoadChunk(byte_count), arrival - now);
-    }
-
-    /// Returns the time for which the repair in `slot` waits for earlier ones. It does not stall meanwhile.
-    fn get_repair_delay(
-        &mut self,
-        slot: usize,
-        match_bytes: u64,
-        chunk_bytes: u64,
-    ) -> Option<Time> {
-        let (now, task) = (self.now, self.slots[slot].transfer.as_ref()?);
-        let (id, is_incremental) = (task.request.id, task.is_incremental);
-        let agent = self.get_agent_mut(self.slots[slot].host);
-        let chunk = RepairChunk { id, is_incremental, match_bytes, chunk_bytes };
-        let delay = agent.transfers.repairs.request_send(agent.clock.get_host_time(now), chunk)?;
-        let reported_at = self.slots[slot].transfer.as_mut()?.reported_at.as_mut()?;
-        if *reported_at + TRANSFER_PROGRESS_INTERVAL.as_nanos() as Time <= now {
-            *reported_at = now;
-            self.schedule_event(now, slot, ReplicaEvent::Transfer(id, TransferProgress::Advanced));
-        }
-        Some(delay.as_nanos() as Time)
-    }
-
-    fn take_snapshot(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {
-        let (slot, process) = (transfer.slot, &self.slots[transfer.slot].process);
-        if process.is_dead {
-            return self.report_transfer(slot, request.id, TransferProgress::Failed);
-        }
-        if self.now < process.stopped_until {
-            let delay = process.stopped_until - self.now;
-            return self.schedule_phase(transfer, Phase::TakeSnapshot, delay);
-        }
-        transfer.snapshot.as_mut().expect("it has been ordered").program =
-            Some(process.program.clone());
-        self.schedule_phase(transfer, Phase::SendChunk, 0);
-        // While the match plays, the pages are copied aside. Otherwise the process waits for the link.
-        let progress = match request.kind.is_queued() {
-            true => TransferProgress::SnapshotRead,
-            false => TransferProgress::SnapshotListed,
-        };
-        self.deliver_progress(slot, request.id, progress);
-    }
-
-    fn deliver_progress(&mut self, slot: usize, id: ReplicaId, progress: TransferProgress) {
+    fn deliver_progress(&mut self, slot: usize, id: TransferId, progress: TransferProgress) {
         self.deliver_event(slot, ReplicaEvent::Transfer(id, progress));
     }
 
-    fn report_transfer(&mut self, slot: usize, id: ReplicaId, progress: TransferProgress) {
+    fn report_transfer(&mut self, slot: usize, id: TransferId, progress: TransferProgress) {
         trace_event!(self, "slot {slot}: the transfer ends with {progress:?}");
         self.end_transfer(slot);
         self.deliver_progress(slot, id, progress);

@@ -11,9 +11,12 @@ use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId};
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::replication::TakeoverCause;
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::token::ClusterKey;
 
 use crate::arbiter::{Answer, Arbiter, Batch, QueueId};
+use crate::capacity::Capacity;
 use crate::checker::{MatchHistory, Property, Violation};
 use crate::environment::Effect;
 use crate::faults::{Disturbances, Recovery};
@@ -23,7 +26,7 @@ use crate::player::Player;
 use crate::program::{DESTINATION, PORT, Program};
 use crate::queue::EventQueue;
 use crate::runner::{PageBytes, StoredRecord};
-use crate::scenario::{Defect, MatchPlan, Scenario};
+use crate::scenario::{Copies, Defect, MatchPlan, Scenario};
 use crate::slot::Slot;
 use crate::time::Time;
 use crate::transfer::Transfer;
@@ -75,7 +78,15 @@ pub(crate) enum Work {
     RequestAbort(usize),
     InviteGateway(usize),
     /// The process in this slot has run its oldest record.
-    FinishStep(usize),
+    FinishStep {
+        slot: usize,
+        generation: u32,
+    },
+    /// The host notices that the process in this slot has died.
+    ReportExit {
+        slot: usize,
+        generation: u32,
+    },
     ArbiterReply {
         queue: QueueId,
         sent_at: Time,
@@ -93,6 +104,12 @@ pub(crate) enum Work {
     Transfer(Box<Transfer>),
     CloseLink(IncomingTransfer),
     DropPages(MatchId, Epoch),
+    /// Work that has waited for the CPU.
+    Queued(Box<Work>),
+    /// A busy shard reads its inputs.
+    StartTurn,
+    /// It reaches this slot in its turn.
+    AdvanceReplica(usize),
 }
 
 pub(crate) struct Match {
@@ -104,6 +121,8 @@ pub(crate) struct Match {
     pub players: Vec<usize>,
     pub history: MatchHistory,
     pub latest_seeder: Option<usize>,
+    /// The slot that a primary has last chosen as its backup.
+    pub latest_backup: Option<usize>,
     pub latest_candidate_host: Option<usize>,
     pub latest_spare_host: Option<usize>,
     pub drifts_until: Time,
@@ -115,6 +134,7 @@ pub(crate) struct World {
     pub random: fastrand::Rng,
     pub queue: EventQueue<Event>,
     pub network: Network,
+    pub capacity: Capacity,
     pub cluster_key: ClusterKey,
     pub arbiter: Arbiter,
     pub hosts: Vec<Host>,
@@ -129,6 +149,8 @@ pub(crate) struct World {
     pub event_count: u64,
     pub page_bytes: PageBytes,
     pub stored_records: Vec<StoredRecord>,
+    /// The trigger of each takeover whose winner has learned of it.
+    pub takeover_causes: Vec<TakeoverCause>,
     pub longest_reported_freeze: Time,
     pub report_count: usize,
     /// The match index and the epoch of each entry that a primary has published in a history.
@@ -139,7 +161,7 @@ pub(crate) struct World {
     pub trace_digest: u64,
     pub effects: Vec<Effect>,
     pub output_buffer: Vec<u8>,
-    pub heartbeat_buffer: Vec<(usize, Heartbeat)>,
+    pub heartbeat_buffer: Vec<(usize, Box<Heartbeat>)>,
 }
 
 impl World {
@@ -152,6 +174,7 @@ impl World {
             players: Vec::new(),
             history: MatchHistory::default(),
             latest_seeder: None,
+            latest_backup: None,
             latest_candidate_host: None,
             latest_spare_host: None,
             drifts_until: 0,
@@ -160,6 +183,7 @@ impl World {
             now: 0,
             queue: EventQueue::new(),
             network: Network::new(&scenario.cluster, random.fork()),
+            capacity: Capacity::default(),
             cluster_key: ClusterKey::from_bytes([7; 32]),
             arbiter: Arbiter::new(&scenario),
             hosts: (0..scenario.cluster.host_count).map(|_| Host::default()).collect(),
@@ -172,6 +196,7 @@ impl World {
             event_count: 0,
             page_bytes: PageBytes::default(),
             stored_records: Vec::new(),
+            takeover_causes: Vec::new(),
             longest_reported_freeze: 0,
             report_count: 0,
             history_entries: BTreeSet::new(),
@@ -238,7 +263,18 @@ impl World {
             let resumed_at = agent.paused_until + self.random.u64(..crate::host::RESUMPTION_TIME);
             return self.schedule_work(resumed_at, host, work);
         }
+        if let Some(work) =
+            self.acquire_cpu(host, work).and_then(|work| self.defer_input(host, work))
+        {
+            self.perform_work(host, work);
+        }
+    }
+
+    pub fn perform_work(&mut self, host: usize, work: Work) {
         match work {
+            Work::Queued(work) => self.perform_work(host, *work),
+            Work::StartTurn => self.start_turn(host),
+            Work::AdvanceReplica(slot) => self.advance_replica(slot),
             Work::PollDetector => self.poll_detector(host),
             Work::RefreshMembership => self.refresh_membership(host),
             Work::PeerDatagram { source, bytes } => self.receive_datagram(host, source, &bytes),
@@ -248,7 +284,12 @@ impl World {
             Work::UpdateMigration(slot) => self.update_migration(slot),
             Work::RequestAbort(slot) => self.request_abort(slot),
             Work::InviteGateway(slot) => self.invite_gateway(slot),
-            Work::FinishStep(slot) => self.finish_step(slot),
+            Work::FinishStep { slot, generation } => self.finish_step(slot, generation),
+            Work::ReportExit { slot, generation } => {
+                if self.slots[slot].process.generation == generation {
+                    self.deliver_event(slot, ReplicaEvent::ProcessFailed("killed".into()));
+                }
+            }
             Work::ArbiterReply { queue, batch_id, sent_at, answers } => {
                 self.finish_batch(host, queue, batch_id, Some((sent_at, answers)))
             }
@@ -258,7 +299,7 @@ impl World {
             Work::PublishStatus(slot) => self.publish_status(host, slot),
             Work::Transfer(transfer) => self.advance_transfer(transfer),
             Work::CloseLink(transfer) => {
-                let now = agent.clock.get_host_time(self.now);
+                let now = self.get_agent(host).clock.get_host_time(self.now);
                 self.get_agent_mut(host).pool.release_process(now, &transfer, false);
                 self.get_agent_mut(host).transfers.repairs.remove_repair(transfer.id);
             }
@@ -288,6 +329,10 @@ impl World {
 
     pub fn record_result(&mut self, result: Result<(), Violation>) {
         if let (Err(violation), None) = (result, &self.violation) {
+            for (index, slot) in self.slots.iter().enumerate() {
+                let node = slot.replica.as_ref().map(|replica| replica.get_node());
+                tracing::trace!("the node in slot {index} is {node:?}");
+            }
             self.violation = Some(Violation { time: self.now, ..violation });
         }
     }
@@ -309,6 +354,7 @@ impl World {
             labels: BTreeMap::new(),
             request_hash: String::new(),
             memory_request_bytes: self.matches[match_index].plan.memory_bytes,
+            copy_count: Some(self.matches[match_index].plan.copies.get_member_count() as u8),
             is_recorded: false,
             is_pinned: false,
             created_at: wall_time,
@@ -319,9 +365,14 @@ impl World {
         };
         self.matches[match_index].descriptor = Some(descriptor.clone());
         let program = ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/game", Vec::new()) };
-        let spare_mode = self.matches[match_index].plan.spare_mode;
-        let request =
-            StartRequest { descriptor, program, seed: [0; 32], backup_host: None, spare_mode };
+        let copies = self.matches[match_index].plan.copies;
+        let request = StartRequest {
+            descriptor,
+            program,
+            seed: [0; 32],
+            backup_host: None,
+            spare_mode: if copies == Copies::Pages { SpareMode::Pages } else { SpareMode::Auto },
+        };
         let replica = Replica::start_match(now, wall_time, &self.create_context(host), request);
         self.matches[match_index].latest_seeder = Some(self.slots.len());
         self.add_slot(host, replica, Program::default());

@@ -38,3 +38,7 @@ pub enum SnapshotError {
     #[error("cannot write the exported files: {0}")]
     Export(io::Error),
 }
+
+pub(crate) fn create_unexpected_reply_error() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the reply does not match the request")
+}

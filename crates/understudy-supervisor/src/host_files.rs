@@ -1,28 +1,26 @@
 //! Capturing the files of one match when it starts, on its first primary.
 
+mod image;
+
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
-use rustix::io::Errno;
-use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{
-    ContentReference, Declaration, FileKind, FileMetadata, FileResult, HardLinks, InodeMetadata,
-    PathSource,
+    ContentReference, Declaration, FileKind, FileMetadata, FileResult, PathSource,
 };
 use understudy_protocol::program::ProgramSpec;
 
-use crate::lazy_tree::TreeScanner;
+use crate::host_paths::{
+    get_path_errno, get_reopening_path, mark_unreadable_directory, open_handle,
+};
+use crate::lazy_tree::{ScanStore, TreeScanner};
 use crate::tree_capture::{MAX_TREE_ENTRY_COUNT, capture_tree};
-use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility};
-use crate::{ContentCache, LazyFiles, Progress, SystemTree};
+use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility, convert_metadata};
+use crate::{ContentCache, LazyFiles, LazyTree, Progress, SystemTree};
 
 /// The bound on what a read path such as `/` or `/usr` shows beside the system tree. Each member copies all of it.
 const MAX_SYSTEM_ADDITION_BYTES: u64 = 4 << 30;
@@ -32,26 +30,15 @@ const MAX_SYSTEM_ADDITION_BYTES: u64 = 4 << 30;
 const MAX_RECORDED_INDEX_BYTES: usize = 12 << 20;
 const INDEX_PART_BYTES: usize = 1 << 20;
 
-/// The errors that follow from the requested path, and not from the state of the host.
-const PATH_ERRNOS: [i32; 9] = [
-    libc::ENOENT,
-    libc::EACCES,
-    libc::EPERM,
-    libc::ENOTDIR,
-    libc::EISDIR,
-    libc::ELOOP,
-    libc::ENAMETOOLONG,
-    libc::EINVAL,
-    libc::EOVERFLOW,
-];
-
 /// The host files that one match may read: its executable and interpreters with their
 /// installations, its read paths, and the libraries and runtimes of the system.
 #[derive(Debug)]
 pub struct HostFiles {
     visibility: Visibility,
     plan: CapturePlan,
-    system: Arc<SystemTree>,
+    /// The system tree, or the tree of the image.
+    tree: Arc<LazyTree>,
+    store: ScanStore,
     cache: Arc<ContentCache>,
 }
 
@@ -78,14 +65,21 @@ impl HostFiles {
         }
         let additions = visibility.list_system_additions(&system.scan.details.private_paths);
         check_system_additions(&additions, &visibility, progress)?;
-        Ok(Self { plan: visibility.plan_declared_paths(&additions), visibility, system, cache })
+        let (tree, store) = (system.get_tree().clone(), system.store.clone());
+        Ok(Self {
+            plan: visibility.plan_declared_paths(&additions),
+            visibility,
+            tree,
+            store,
+            cache,
+        })
     }
 
     /// Hashes the declared paths in place, and returns them over the system tree. A run without other
     /// hosts thus sees the files of a match in a cluster, and copies only those that it opens.
     pub fn hash_declared_paths(&self) -> io::Result<LazyFiles> {
         let trees = self.plan.iter().filter(|it| *it.1 == CaptureScope::Whole && it.0.is_dir());
-        let store = self.system.store.create_sibling("declared", trees.map(|(path, _)| path));
+        let store = self.store.create_sibling("declared", trees.map(|(path, _)| path));
         let scanner = TreeScanner {
             visibility: &self.visibility,
             plan: &self.plan,
@@ -95,7 +89,7 @@ impl HostFiles {
             progress: &Progress::default(),
         };
         let tree = scanner.scan_tree(&mut |_| {})?.tree;
-        Ok(LazyFiles::new(self.system.get_tree().clone()).with_declared_tree(tree, store))
+        Ok(LazyFiles::new(self.tree.clone()).with_declared_tree(tree, store))
     }
 
     /// Returns the result that answers the very first request of the match.
@@ -139,7 +133,7 @@ impl HostFiles {
             }
             results.push(FileResult::Declaration(Box::new(declaration)));
         }
-        self.system.get_tree().store_index(&self.cache, progress)?;
+        self.tree.store_index(&self.cache, progress)?;
         Ok(results)
     }
 
@@ -171,7 +165,7 @@ impl HostFiles {
                 PathSource::Tree(capture.0)
             }
             (FileKind::Directory, CaptureScope::System) => {
-                PathSource::LazyTree(self.system.get_tree().get_reference().clone())
+                PathSource::LazyTree(self.tree.get_reference().clone())
             }
             _ => PathSource::Declarations,
         };
@@ -235,106 +229,4 @@ fn open_path(path: &Path, access: Access) -> io::Result<(File, FileMetadata)> {
         mark_unreadable_directory(path, &mut metadata);
     }
     Ok((handle, metadata))
-}
-
-/// Returns the errno of `error` if it follows from a path, and otherwise `error`.
-pub(crate) fn get_path_errno(error: io::Error) -> io::Result<i32> {
-    error.raw_os_error().filter(|errno| PATH_ERRNOS.contains(errno)).ok_or(error)
-}
-
-/// Opens `path` with `O_PATH`. No symbolic link is followed, so the name that the policy has checked
-/// is the real one, even if the directories change meanwhile.
-pub(crate) fn open_handle(path: &Path) -> io::Result<File> {
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?.into())
-}
-
-/// Calls `visit_entry` for each entry of the directory `handle` whose metadata its path gives access to.
-pub(crate) fn read_directory(
-    handle: &File,
-    progress: &Progress,
-    mut visit_entry: impl FnMut(fs::DirEntry, Metadata) -> io::Result<()>,
-) -> io::Result<()> {
-    for entry in fs::read_dir(get_reopening_path(handle))? {
-        progress.record_advance();
-        let entry = entry?;
-        match entry.metadata() {
-            Ok(metadata) => visit_entry(entry, metadata)?,
-            Err(error) => drop(get_path_errno(error)?),
-        }
-    }
-    Ok(())
-}
-
-/// Removes all permissions from a declared directory at `path` that the agent cannot list and search. The
-/// program then gets `EACCES` for it, and does not take it for an empty one.
-pub(crate) fn mark_unreadable_directory(path: &Path, metadata: &mut FileMetadata) {
-    let access = rustix::fs::Access::READ_OK | rustix::fs::Access::EXEC_OK;
-    if metadata.kind == FileKind::Directory
-        && rustix::fs::accessat(CWD, path, access, AtFlags::EACCESS) == Err(Errno::ACCESS)
-    {
-        metadata.permissions = 0;
-    }
-}
-
-pub(crate) fn convert_path(path: &[u8]) -> &Path {
-    Path::new(OsStr::from_bytes(path))
-}
-
-/// Returns a path that opens the very file of the `O_PATH` descriptor `handle`.
-fn get_reopening_path(handle: &File) -> String {
-    format!("/proc/self/fd/{}", handle.as_raw_fd())
-}
-
-/// Returns what the match learns about a file, or `ENOENT` if `access` does not cover it.
-pub(crate) fn convert_metadata(
-    metadata: &Metadata,
-    access: Access,
-    read_target: impl FnOnce() -> io::Result<Vec<u8>>,
-) -> io::Result<FileMetadata> {
-    let is_visible = match access {
-        Access::Hidden => false,
-        Access::Traversal => !metadata.is_file(),
-        Access::IfWorldReadable => metadata.mode() & libc::S_IROTH != 0,
-        Access::Full => true,
-    };
-    let kind = match metadata.mode() & libc::S_IFMT {
-        libc::S_IFREG if is_visible => FileKind::Regular,
-        libc::S_IFDIR if is_visible => FileKind::Directory,
-        libc::S_IFLNK if is_visible => FileKind::Symlink(read_target()?),
-        _ => return Err(Errno::NOENT.into()),
-    };
-    let permissions = (metadata.mode() & 0o777) as u16;
-    Ok(FileMetadata {
-        kind,
-        permissions,
-        size: metadata.len(),
-        modified_seconds: metadata.mtime(),
-        modified_nanoseconds: metadata.mtime_nsec() as u32,
-        inode: convert_inode_metadata(metadata),
-    })
-}
-
-/// Returns [`InodeMetadata::change_delay_nanoseconds`]. Each time is in seconds and nanoseconds.
-pub(crate) fn compute_change_delay(changed: (i64, i64), modified: (i64, i64)) -> i64 {
-    (changed.0.saturating_sub(modified.0))
-        .saturating_mul(1_000_000_000)
-        .saturating_add(changed.1 - modified.1)
-}
-
-fn convert_inode_metadata(metadata: &Metadata) -> InodeMetadata {
-    let change_delay_nanoseconds = compute_change_delay(
-        (metadata.ctime(), metadata.ctime_nsec()),
-        (metadata.mtime(), metadata.mtime_nsec()),
-    );
-    let hard_links = (metadata.is_file() && metadata.nlink() > 1).then(|| {
-        // The change time tells apart the files that have had this inode number, on any host.
-        let version = (metadata.dev(), metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-        let hash = blake3::hash(&encode_value(&version));
-        HardLinks {
-            id: u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]),
-            count: metadata.nlink() as u32,
-        }
-    });
-    InodeMetadata { change_delay_nanoseconds, hard_links, is_stale: false }
 }

@@ -1,6 +1,6 @@
 //! Answers the file requests of one match from its lazy tree. An answer depends on no host.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -30,14 +30,14 @@ pub struct LazyFiles {
     system_tree: Arc<LazyTree>,
     /// The declared paths of a run that has not copied them. They take precedence.
     declared: Option<(Arc<LazyTree>, ScanStore)>,
-    /// The size of each system file that the match has opened.
-    opened_sizes: Mutex<HashMap<ContentHash, u64>>,
+    /// The files of the lazy tree that the match has opened, and their total size.
+    opened_files: Mutex<(HashSet<ContentHash>, u64)>,
 }
 
 impl LazyFiles {
     /// Creates the files of a match whose declared paths are captured.
     pub fn new(system_tree: Arc<LazyTree>) -> Self {
-        Self { system_tree, declared: None, opened_sizes: Mutex::default() }
+        Self { system_tree, declared: None, opened_files: Mutex::default() }
     }
 
     pub(crate) fn with_declared_tree(self, tree: Arc<LazyTree>, store: ScanStore) -> Self {
@@ -98,11 +98,11 @@ impl LazyFiles {
 
     /// Returns whether the quota allows the match to open `content`.
     fn charge_quota(&self, content: &ContentReference) -> bool {
-        let mut sizes = self.opened_sizes.lock().expect("lock is not poisoned");
-        if content.size <= MAX_SYSTEM_FILE_BYTES - sizes.values().sum::<u64>() {
-            sizes.insert(content.hash, content.size);
+        let (hashes, byte_count) = &mut *self.opened_files.lock().expect("lock is not poisoned");
+        if content.size <= MAX_SYSTEM_FILE_BYTES - *byte_count && hashes.insert(content.hash) {
+            *byte_count += content.size;
         }
-        sizes.contains_key(&content.hash)
+        hashes.contains(&content.hash)
     }
 
     /// Returns as many of the entries that follow `previous_name` as one result holds.

@@ -9,11 +9,14 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::ptr::null_mut;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use understudy_protocol::ids::ContentHash;
 
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const RUNTIME_NAME: &str = "understudy-runtime";
 static EMBEDDED_BYTES: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/understudy-runtime"));
 
@@ -21,6 +24,23 @@ static EMBEDDED_BYTES: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/underst
 pub struct RuntimeExecutable {
     hash: ContentHash,
     file: File,
+}
+
+/// Moves the first `length` bytes of `file` to huge pages, whatever `shmem_enabled` is unless it is `deny`.
+/// Each process then needs one TLB entry for each 2 MiB of code. After an error it only runs slower.
+fn collapse_pages(file: &File, length: usize) -> io::Result<()> {
+    let length = length / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    let (no_access, private) = (ProtFlags::empty(), MapFlags::PRIVATE);
+    let reserved_bytes = length + HUGE_PAGE_BYTES;
+    // SAFETY: the kernel chooses an unused range, and the other calls stay within it. Nothing refers to it.
+    unsafe {
+        let reservation = mmap_anonymous(null_mut(), reserved_bytes, no_access, private)?;
+        let start = reservation.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+        if mmap(start, length, ProtFlags::READ, private | MapFlags::FIXED, file, 0).is_ok() {
+            libc::madvise(start, length, libc::MADV_COLLAPSE);
+        }
+        Ok(munmap(reservation, reserved_bytes)?)
+    }
 }
 
 impl RuntimeExecutable {
@@ -33,6 +53,7 @@ impl RuntimeExecutable {
         })?;
         let mut file = File::from(descriptor);
         file.write_all(bytes)?;
+        let _ = collapse_pages(&file, bytes.len());
         let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
         rustix::fs::fcntl_add_seals(&file, seals)?;
         Ok(Self { hash: ContentHash(blake3::hash(bytes).into()), file })

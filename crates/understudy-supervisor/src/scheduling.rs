@@ -25,6 +25,29 @@ pub fn use_idle_priority() {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };
 }
 
+/// Lets this thread preempt others when it wakes, with no greater share of the CPU and no privilege. Linux 6.12
+/// and later take `sched_runtime` of sched_setattr(2) as the time slice. Other hosts only lose the optimisation.
+pub fn request_short_time_slices() {
+    const MIN_SLICE_NANOSECONDS: u64 = 100_000;
+    let Ok(nice) = getpriority_process(None) else { return };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: nice,
+        sched_priority: 0,
+        sched_runtime: MIN_SLICE_NANOSECONDS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: both calls concern this thread, and the second only reads `attributes`, which has its own size.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
 /// Gives all later children of this thread the same addresses, so that they share the state of the
 /// branch predictors. The addresses of a program are fixed anyway, and it can read the whole runtime.
 /// A host that forbids this only loses the optimisation.

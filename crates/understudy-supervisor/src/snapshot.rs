@@ -10,7 +10,7 @@ use understudy_channel::manifest::{Manifest, hash_page};
 use understudy_protocol::ids::Step;
 
 use crate::chunk::{RawChunk, decode_chunk};
-use crate::snapshot_port::create_unexpected_reply_error;
+use crate::error::create_unexpected_reply_error;
 use crate::{ChunkBuffer, SnapshotError, SnapshotPort};
 
 /// The number of manifest pages that accompany one staging request.

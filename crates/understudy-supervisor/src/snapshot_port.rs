@@ -18,6 +18,7 @@ use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
 
 use crate::chunk::{RawChunk, decode_chunk};
+use crate::error::create_unexpected_reply_error;
 use crate::export::{ExportDelay, ExportQueue, unpack_archive, write_archive};
 use crate::memory_monitor::read_private_bytes;
 use crate::services::ChildHandle;
@@ -387,8 +388,4 @@ fn exchange_messages<T>(
     };
     // After a partial exchange the message boundaries are lost.
     exchange().inspect_err(|_| drop(stream.shutdown(Shutdown::Both)))?
-}
-
-pub(crate) fn create_unexpected_reply_error() -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, "the reply does not match the request")
 }

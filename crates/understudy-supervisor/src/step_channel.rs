@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::{WaitId, WaitIdOptions};
+use understudy_channel::StepMode;
 use understudy_channel::agent::{ChannelError, StepEnd};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::log::Record;
@@ -90,6 +91,16 @@ impl StepChannel {
     /// there was one. The bytes are untrusted.
     pub fn poll_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ProcessError> {
         self.end.poll_output(buffer).map_err(|error| self.describe_failure(error))
+    }
+
+    /// See [`StepEnd::record_open_event`].
+    pub fn record_open_event(&mut self) {
+        self.end.record_open_event();
+    }
+
+    /// See [`StepEnd::set_step_mode`].
+    pub fn set_step_mode(&mut self, mode: StepMode) {
+        self.end.set_step_mode(mode);
     }
 
     /// See [`StepEnd::defer_outputs`].

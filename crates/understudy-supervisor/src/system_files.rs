@@ -126,6 +126,16 @@ impl SystemFiles {
         !latest.is_some_and(|tree| tree.scan.is_current(CheckDepth::Directories, 1, progress))
     }
 
+    /// See [`Visibility::for_system`].
+    pub(crate) fn create_visibility(&self, system_paths: Option<&[PathBuf]>) -> Visibility {
+        let hidden_paths = self.hidden_paths.iter().map(PathBuf::as_path).chain(["/proc".as_ref()]);
+        Visibility::for_system(system_paths, hidden_paths)
+    }
+
+    pub(crate) fn get_scan_store(&self) -> &ScanStore {
+        &self.store
+    }
+
     /// The caller holds `scan_lock`.
     fn update_tree(
         &self,
@@ -133,8 +143,7 @@ impl SystemFiles {
         report_progress: &mut dyn FnMut(HashProgress),
     ) -> io::Result<Arc<SystemTree>> {
         let (started_at, latest) = (Instant::now(), lock_mutex(&self.latest).clone());
-        let hidden_paths = self.hidden_paths.iter().map(PathBuf::as_path).chain(["/proc".as_ref()]);
-        let visibility = Visibility::for_system(self.system_paths.as_deref(), hidden_paths);
+        let visibility = self.create_visibility(self.system_paths.as_deref());
         let plan = visibility.plan_system_tree();
         let (previous, checked_at) = match latest {
             Some((tree, checked_at)) => (Some(tree.scan.clone()), checked_at),

@@ -11,10 +11,8 @@ use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
 
 use crate::content_cache::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
-use crate::host_files::{
-    convert_metadata, get_path_errno, mark_unreadable_directory, open_handle, read_directory,
-};
-use crate::visibility::Visibility;
+use crate::host_paths::{get_path_errno, mark_unreadable_directory, open_handle, read_directory};
+use crate::visibility::{Visibility, convert_metadata};
 use crate::{ContentCache, Progress};
 
 /// The bound on the entries of one tree. A larger tree is refused.

@@ -1,15 +1,17 @@
 //! The policy that decides which host paths a match may see.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::Metadata;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::{fs, io};
 
-use understudy_protocol::files::{ResolvedPaths, VIRTUAL_DIRECTORIES};
+use rustix::io::Errno;
+use understudy_protocol::files::{FileKind, FileMetadata, ResolvedPaths, VIRTUAL_DIRECTORIES};
 use understudy_protocol::program::ProgramSpec;
 
-use crate::host_files::convert_path;
+use crate::host_paths::{convert_inode_metadata, convert_path};
 use crate::interpreter::find_interpreter;
 
 /// The libraries and runtimes of the system. Only what every user may read is visible in them.
@@ -348,4 +350,33 @@ impl Visibility {
         aliases.push(resolved);
         aliases
     }
+}
+
+/// Returns what the match learns about a file, or `ENOENT` if `access` does not cover it.
+pub(crate) fn convert_metadata(
+    metadata: &Metadata,
+    access: Access,
+    read_target: impl FnOnce() -> io::Result<Vec<u8>>,
+) -> io::Result<FileMetadata> {
+    let is_visible = match access {
+        Access::Hidden => false,
+        Access::Traversal => !metadata.is_file(),
+        Access::IfWorldReadable => metadata.mode() & libc::S_IROTH != 0,
+        Access::Full => true,
+    };
+    let kind = match metadata.mode() & libc::S_IFMT {
+        libc::S_IFREG if is_visible => FileKind::Regular,
+        libc::S_IFDIR if is_visible => FileKind::Directory,
+        libc::S_IFLNK if is_visible => FileKind::Symlink(read_target()?),
+        _ => return Err(Errno::NOENT.into()),
+    };
+    let permissions = (metadata.mode() & 0o777) as u16;
+    Ok(FileMetadata {
+        kind,
+        permissions,
+        size: metadata.len(),
+        modified_seconds: metadata.mtime(),
+        modified_nanoseconds: metadata.mtime_nsec() as u32,
+        inode: convert_inode_metadata(metadata),
+    })
 }

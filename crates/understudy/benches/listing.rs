@@ -323,10 +323,15 @@ fn generate_host(index: usize) -> HostRecord {
 }
 
 fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStatus) {
-    let [primary, backup, spare] = [(); 3].map(|()| Member {
-        replica: ReplicaId(fastrand::u64(..)),
-        host: hosts[fastrand::usize(..hosts.len())].identity.clone(),
-    });
+    let host_indexes = fastrand::choose_multiple(0..hosts.len(), 4);
+    let mut members: Vec<_> = (host_indexes.into_iter())
+        .map(|index| Member {
+            replica: ReplicaId(fastrand::u64(..)),
+            host: hosts[index].identity.clone(),
+        })
+        .collect();
+    fastrand::shuffle(&mut members);
+    let [primary, backup, spare, second_spare]: [Member; 4] = members.try_into().unwrap();
     let age = Duration::from_secs(3600).mul_f64(fastrand::f64());
     let descriptor = MatchDescriptor {
         id: MatchId(fastrand::u64(..)),
@@ -339,6 +344,7 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         is_pinned: false,
         created_at: (SystemTime::now() - age).into(),
         arbiter_shard: 0,
+        copy_count: None,
         destinations: Vec::new(),
     };
     let causes = [ReconfigurationCause::Start, ReconfigurationCause::PrimaryLost];
@@ -362,7 +368,7 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
     let status = MatchStatus {
         id: descriptor.id,
         epoch,
-        spare_host: Some(spare.host.name.clone()),
+        spare_host: None,
         memory_drift_step: None,
         unsupported_features: Vec::new(),
         history: causes.iter().zip(1..).map(create_report).collect(),
@@ -371,7 +377,6 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         unreachable_ports: Vec::new(),
         overload: None,
         second_spare_host: None,
-        former_spare_hosts: Vec::new(),
     };
     let cause = causes[causes.len() - 1];
     let record = MatchRecord {
@@ -383,40 +388,48 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         drift_count: 0,
         preemption_count: 0,
         end: None,
-        further_followers: Vec::new(),
+        further_followers: vec![spare, second_spare],
         undecided_count: 0,
         is_unverified: false,
+        offered_revision: Default::default(),
     };
     (record, status)
 }
 
 /// Returns the summary that is expected while `failed_hosts` are down.
 fn remove_failed_hosts(mut summary: MatchInfo, failed_hosts: &[HostRecord]) -> MatchInfo {
-    for name in [&mut summary.primary, &mut summary.backup, &mut summary.spare] {
-        name.take_if(|name| failed_hosts.iter().any(|host| host.identity.name == *name));
-    }
-    summary.members.retain(|name| failed_hosts.iter().all(|host| host.identity.name != *name));
-    match (&summary.primary, &summary.backup) {
-        (Some(_), Some(_)) => summary,
-        (None, None) => {
-            MatchInfo { state: MatchState::Lost, spare: None, members: Vec::new(), ..summary }
-        }
-        _ => MatchInfo { state: MatchState::Recovering, ..summary },
-    }
+    let is_failed = |name: &String| failed_hosts.iter().any(|host| host.identity.name == *name);
+    summary.primary.take_if(|name| is_failed(name));
+    summary.members.retain(|name| !is_failed(name));
+    summary.state = match (&summary.primary, summary.members.len()) {
+        (Some(_), 3..) => MatchState::Protected,
+        (None, ..2) => MatchState::Lost,
+        _ => MatchState::Recovering,
+    };
+    summary.members.retain(|_| summary.state != MatchState::Lost);
+    let mut followers = summary.members.iter().skip(summary.primary.iter().count()).cloned();
+    (summary.backup, summary.spare) = (followers.next(), followers.next());
+    summary
 }
 
-fn summarize_match((record, status): (MatchRecord, MatchStatus)) -> MatchInfo {
+fn summarize_match((record, _): (MatchRecord, MatchStatus)) -> MatchInfo {
+    let members: Vec<_> = record.list_members().map(|member| member.host.name.clone()).collect();
     MatchInfo {
+        pool: None,
+        phase: None,
+        allocated_at: None,
+        annotations: Default::default(),
         name: record.descriptor.name.clone(),
         state: MatchState::Protected,
         epoch: record.epoch.0,
-        members: (record.list_members().map(|member| &member.host.name))
-            .chain(status.list_spare_hosts())
-            .cloned()
-            .collect(),
-        primary: Some(record.primary.host.name),
-        backup: Some(record.backup.host.name),
-        spare: status.spare_host,
+        primary: members.first().cloned(),
+        backup: members.get(1).cloned(),
+        spare: members.get(2).cloned(),
+        members,
+        copy_count: 4,
+        undecided_count: 0,
+        has_unsaved_results: false,
+        has_unverified_files: false,
         drift_count: 0,
         preemption_count: 0,
         id: record.descriptor.id.to_string(),

@@ -17,9 +17,14 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     /// Returns a client of the cluster.
     pub fn create_client(&self) -> Result<ApiClient> {
+        Ok(ApiClient::new(&self.load_config()?)?)
+    }
+
+    /// Returns how to reach the cluster.
+    pub fn load_config(&self) -> Result<AdminConfig> {
         let path = self.config.as_ref().with_context(|| {
             format!("set {CONFIG_VARIABLE} or --config to the admin.toml of the cluster")
         })?;
-        Ok(ApiClient::new(&AdminConfig::load_file(path)?)?)
+        Ok(AdminConfig::load_file(path)?)
     }
 }

@@ -1,8 +1,11 @@
 //! The `understudy` command.
 
+mod agones;
+mod assignment;
 mod commands;
 mod connection;
 mod findings;
+mod images;
 mod logging;
 mod output;
 mod program;

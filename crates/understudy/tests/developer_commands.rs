@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use understudy_guests::build::compile_source;
+use understudy_protocol::log::MachineVersion;
+use understudy_protocol::program::ProgramSpec;
+use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
 struct Outcome {
     is_success: bool,
@@ -79,7 +83,7 @@ const COMPUTE: &str = r#"
     for (register long index = 0, state = 1; index < 120000; index++)
         __asm__ volatile(".rept 2000\nimul %0, %0\n.endr" : "+r"(state));"#;
 
-/// Counts until a timer fires. A single thread has no time slices, so its output depends on where it is preempted.
+/// Counts until a timer fires. Unless it is recorded, a single thread has no time slices, and its output depends on where it is preempted.
 const PREEMPTED_SERVER: &str = r#"
     static volatile int is_stopped;
     void stop_counting(int signal_number) { is_stopped = signal_number; }
@@ -148,11 +152,33 @@ fn check_names_a_path_that_is_not_declared() {
     run_understudy(&directory, "check --read /etc/shells -- ./server").assert_result(true, &[]);
 }
 
+/// Writes `recording` as release 0.2.0 did, which preempted recorded threads by the CPU timer.
+fn record_on_third_machine(directory: &TempDir) {
+    let program = ProgramSpec::new(directory.path().join("server").to_str().unwrap(), Vec::new());
+    let machine_version = Some(MachineVersion::Third);
+    let options = RunnerOptions { machine_version, ..RunnerOptions::default() };
+    let mut runner = LocalRunner::new(program, options).unwrap();
+    runner.run_to_exit(Duration::from_secs(60)).unwrap();
+    fs::write(directory.path().join("recording"), runner.get_recording()).unwrap();
+}
+
+#[test]
+fn a_recorded_count_until_a_timer_replays_with_its_files() {
+    let directory = compile_server(&format!(
+        r#"{PREEMPTED_SERVER} fprintf(fopen("/tmp/count", "w"), "%ld\n", count);"#
+    ));
+    run_understudy(&directory, "check --record recording -- ./server").assert_result(true, &[]);
+    let replay = run_understudy(&directory, "replay recording --output-dir files");
+    let count = fs::read_to_string(directory.path().join("files/tmp/count")).unwrap();
+    replay.assert_result(true, &[&count, "verified"]);
+}
+
 #[test]
 fn check_compares_from_the_last_preemption_and_replay_names_it() {
     let directory = compile_server(PREEMPTED_SERVER);
-    run_understudy(&directory, "check --record recording -- ./server")
+    run_understudy(&directory, "check -- ./server")
         .assert_result(true, &["1 steps preempted", "ok       outputs", "ok       memory"]);
+    record_on_third_machine(&directory);
     run_understudy(&directory, "replay recording").assert_result(false, &["was preempted"]);
 }
 
@@ -161,7 +187,7 @@ fn replay_does_not_pass_off_the_files_after_a_preemption_as_those_of_the_match()
     let directory = compile_server(
         &PREEMPTED_SERVER.replace("printf(", r#"fprintf(fopen("/tmp/count", "w"), "#),
     );
-    run_understudy(&directory, "check --record recording -- ./server").assert_result(true, &[]);
+    record_on_third_machine(&directory);
     run_understudy(&directory, "replay recording").assert_result(true, &["verified"]);
     run_understudy(&directory, "replay recording --output-dir files")
         .assert_result(false, &["may differ", "was preempted"]);
@@ -239,8 +265,10 @@ fn replay_runs_a_recording_of_release_0_2_0() {
 }
 
 #[test]
-fn replay_gives_recordings_of_earlier_machine_versions_the_results_of_that_version() {
-    for (version, name) in [(2, "files"), (2, "sockets"), (3, "cpu")] {
+fn replay_gives_recordings_of_released_machine_versions_the_results_of_that_version() {
+    for (version, name) in
+        [(2, "files"), (2, "sockets"), (3, "cpu"), (4, "processes"), (4, "slices")]
+    {
         let fixtures =
             Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/machine_{version}"));
         let directory = TempDir::new().unwrap();

@@ -1,5 +1,6 @@
 //! The handlers that migrate and remove a match.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
@@ -10,7 +11,7 @@ use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MigrateRequest,
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{MatchRecord, Member, ReconfigurationCause};
+use understudy_protocol::records::{MatchRecord, ReconfigurationCause, ReconfigurationReport};
 use understudy_results::list_holders;
 
 use super::error::{ApiResult, RequestError};
@@ -21,9 +22,13 @@ use super::records::MatchView;
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::node::CommandError;
 
+/// The index of the backup among the members of a record.
+const BACKUP_INDEX: usize = 1;
+
 /// Move a member of a match off its host.
 ///
-/// A primary hands over to its backup, and the new replica becomes the backup.
+/// A primary hands over to its backup, and `to_host` gets the backup. The host that is left keeps a
+/// further follower if no other host can take one.
 #[utoipa::path(
     post, path = "/v1/matches/{name}/migrate", params(("name" = String, Path), MatchQuery),
     request_body = MigrateRequest,
@@ -44,13 +49,28 @@ pub(super) async fn migrate_match(
     view.require_running()?;
     let source = state.read_host(from_host).await?;
     let record = view.get_record();
-    let Some(member) = find_member(record, from_host) else {
+    let source_index = find_member_index(record, from_host);
+    if source_index.is_none_or(|index| index > BACKUP_INDEX) {
         // The request may be a retry of one that has moved the member.
-        let cause = find_departure_cause(&state, view.clone(), from_host).await?;
-        return report_migration(&view, &request, cause);
+        let history = read_history(&state, view.clone(), from_host).await?;
+        let result = report_migration(&view, &request, find_departure_cause(&history, from_host));
+        let is_latest_move = history.last().is_some_and(|report| {
+            report.cause == ReconfigurationCause::Migration
+                && report.replaced_host.as_ref() == Some(from_host)
+                && to_host.as_ref().is_none_or(|host| *host == record.backup.host.name)
+        });
+        if source_index.is_none() || (is_latest_move && result.is_ok()) {
+            return result;
+        }
+    }
+    // The member has moved once the record has no index up to this one for its host.
+    let last_index =
+        source_index.filter(|index| *index <= BACKUP_INDEX).map_or(usize::MAX, |_| BACKUP_INDEX);
+    let has_member = |record: &MatchRecord, host| {
+        find_member_index(record, host).is_some_and(|index| index <= last_index)
     };
     if let Some(host) = to_host {
-        if find_member(record, host).is_some() {
+        if has_member(record, host) {
             let message = format!("host {host} already holds a member of match {name}");
             return Err(RequestError::new(ErrorCode::Conflict, message));
         }
@@ -85,17 +105,23 @@ pub(super) async fn migrate_match(
     later_view.require_running()?;
     let later_record = later_view.get_record();
     // A duplicate of the request may have moved the member, and a failure also removes a replica.
-    let Some(later_member) = find_member(later_record, from_host) else {
-        let cause = match later_record.epoch == record.epoch.get_next() {
-            true => Some(later_record.cause),
-            false => find_departure_cause(&state, later_view.clone(), from_host).await?,
+    if !has_member(later_record, from_host) {
+        let cause = match later_record.cause {
+            ReconfigurationCause::Migration => None,
+            _ => find_departure_cause(
+                &read_history(&state, later_view.clone(), from_host).await?,
+                from_host,
+            ),
         };
         // The member has left during the request, also if its report is missing.
         let cause = cause.or(Some(ReconfigurationCause::Migration));
         return report_migration(&later_view, &request, cause);
+    }
+    let find_replica = |record: &MatchRecord| {
+        record.list_members().find(|member| member.host.name == *from_host).map(|it| it.replica)
     };
     let (code, reason) = match result {
-        _ if later_member.replica != member.replica => {
+        _ if find_replica(later_record) != find_replica(record) => {
             (ErrorCode::Conflict, "its member was replaced, but the host has one again".into())
         }
         Ok(()) => (ErrorCode::Conflict, "its member has failed, and is not replaced yet".into()),
@@ -105,27 +131,45 @@ pub(super) async fn migrate_match(
     Err(RequestError::new(code, format!("cannot move match {name} off host {from_host}: {reason}")))
 }
 
-fn find_member<'a>(record: &'a MatchRecord, host: &str) -> Option<&'a Member> {
-    [&record.primary, &record.backup].into_iter().find(|member| member.host.name == host)
+fn find_member_index(record: &MatchRecord, host: &str) -> Option<usize> {
+    record.list_members().position(|member| member.host.name == host)
 }
 
-/// Returns why the latest member on `host` was replaced, if the status of the match reports it.
-async fn find_departure_cause(
+/// Returns the reports of the match of `view`, once they include its epoch. After a migration it waits
+/// for the report of that, and for one on `host` if that has no member.
+async fn read_history(
     state: &ApiState,
     mut view: MatchView,
     host: &str,
-) -> ApiResult<Option<ReconfigurationCause>> {
-    let (epoch, started_at) = (view.get_record().epoch, Instant::now());
+) -> ApiResult<Vec<ReconfigurationReport>> {
+    let (record, started_at) = (view.get_record().clone(), Instant::now());
+    let is_migration = record.cause == ReconfigurationCause::Migration;
+    let may_have_left = is_migration && find_member_index(&record, host).is_none();
+    let is_latest = |report: &ReconfigurationReport| {
+        let is_same_change =
+            report.cause == record.cause && report.backup_host == record.backup.host.name;
+        report.epoch > record.epoch
+            || (report.epoch == record.epoch && (is_same_change || !is_migration))
+    };
     loop {
-        let reports = || view.stored.status.iter().flat_map(|status| &status.history);
+        let history = view.stored.status.take().map(|status| status.history).unwrap_or_default();
+        let is_current = history.last().is_some_and(is_latest)
+            && (!may_have_left || find_departure_cause(&history, host).is_some());
         // The status follows the record by up to 2 s.
-        if reports().any(|report| report.epoch >= epoch) || started_at.elapsed() > PAUSE_TIMEOUT {
-            let report = reports().rfind(|report| report.replaced_host.as_deref() == Some(host));
-            return Ok(report.map(|report| report.cause));
+        if is_current || started_at.elapsed() > PAUSE_TIMEOUT {
+            return Ok(history);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
         view = state.reread_match(&view).await?;
     }
+}
+
+/// Returns why the latest member on `host` was replaced, if `history` reports it.
+fn find_departure_cause(
+    history: &[ReconfigurationReport],
+    host: &str,
+) -> Option<ReconfigurationCause> {
+    history.iter().rfind(|it| it.replaced_host.as_deref() == Some(host)).map(|it| it.cause)
 }
 
 /// Answers `request` for a match that has no member on its `from_host`. The latest one left for `cause`.
@@ -139,15 +183,17 @@ fn report_migration(
         (Some(ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost), _) => {
             ", since a failover has replaced it".into()
         }
-        (_, Some(to_host)) if find_member(record, to_host).is_none() => {
+        (_, Some(to_host)) if find_member_index(record, to_host).is_none() => {
             format!(" to move to {to_host}")
         }
         (None, _) => String::new(),
         (Some(_), _) => return Ok(Json(view.summarize_match())),
     };
+    let member_hosts = Vec::from_iter(record.list_members().map(|it| it.host.name.as_str()));
     let message = format!(
-        "match {} has no member on host {from_host}{problem}: its members are on {} and {}",
-        record.descriptor.name, record.primary.host.name, record.backup.host.name
+        "match {} has no member on host {from_host}{problem}: its members are on {}",
+        record.descriptor.name,
+        member_hosts.join(", ")
     );
     Err(RequestError::new(ErrorCode::Conflict, message))
 }
@@ -170,14 +216,20 @@ pub(super) async fn remove_match(
         state.node.get_results().request_reconciliation(MatchId(id));
         return Ok(StatusCode::NO_CONTENT);
     }
-    let mut view = state.read_match(&name, query.id.as_deref()).await?;
+    let view = state.read_match(&name, query.id.as_deref()).await?;
+    remove_ended_match(state, view).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Removes the match of `view`. It fails unless the end of that is recorded.
+pub(super) async fn remove_ended_match(state: Arc<ApiState>, mut view: MatchView) -> ApiResult<()> {
     while view.get_record().end.is_some() {
         if state.delete_match(&view.stored.record).await? {
             tokio::spawn(async move { announce_removal(&state, &view).await });
-            return Ok(StatusCode::NO_CONTENT);
+            return Ok(());
         }
         view = state.reread_match(&view).await?;
     }
+    let name = &view.get_record().descriptor.name;
     let problem = match view.require_running() {
         Ok(()) => "is running",
         Err(_) => "is listed as lost, but its hosts may only be paused or cut off",

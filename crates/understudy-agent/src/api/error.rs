@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use understudy_arbiter::ArbiterError;
+use understudy_matchmaking::StoreError;
 use understudy_operator::ClientError;
 use understudy_operator::api::{ApiError, ErrorCode};
 
@@ -32,6 +33,12 @@ impl IntoResponse for RequestError {
     }
 }
 
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        error.0
+    }
+}
+
 impl From<ArbiterError> for RequestError {
     fn from(error: ArbiterError) -> Self {
         let code = match error {
@@ -42,6 +49,17 @@ impl From<ArbiterError> for RequestError {
             _ => ErrorCode::Internal,
         };
         Self::new(code, error)
+    }
+}
+
+impl From<StoreError> for RequestError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Arbiter(error) => error.into(),
+            StoreError::NoMatch => Self::new(ErrorCode::NotFound, error),
+            StoreError::Invalid(message) => Self::reject_request(message),
+            StoreError::Refused(error) => Self(error),
+        }
     }
 }
 

@@ -50,7 +50,9 @@ impl ApiState {
         let (failed_hosts, other_hosts): (Vec<_>, Vec<_>) =
             membership.list_hosts().into_iter().partition(|host| host.health == PeerHealth::Failed);
         let heard_count = (other_hosts.iter().map(|host| &host.record.identity))
-            .filter(|it| it.name == self.host_name || membership.get_last_heard(it.agent).is_some())
+            .filter(|it| {
+                it.name == self.host_name || membership.get_last_received_at(it.agent).is_some()
+            })
             .count();
         // Any two hosts may be those of the members. More capacity is likely only in a larger partition.
         let min_count = if error.has_code(ErrorCode::Timeout) { 2 } else { heard_count.max(2) };
@@ -85,9 +87,11 @@ impl ApiState {
     /// for the part of that time which the heartbeats do not cover. An expired liveness record proves
     /// neither, so this precedes each action that gives up such an agent.
     pub(super) async fn confirm_absence(&self, host: &HostRecord) -> bool {
-        let get_last_heard = || self.node.get_membership().get_last_heard(host.identity.agent);
-        let heard_at = get_last_heard();
-        confirm_absence(&self.transport, host, heard_at.unwrap_or_else(read_host_time)).await
-            && get_last_heard() <= heard_at
+        let get_last_received_at =
+            || self.node.get_membership().get_last_received_at(host.identity.agent);
+        let last_received_at = get_last_received_at();
+        confirm_absence(&self.transport, host, last_received_at.unwrap_or_else(read_host_time))
+            .await
+            && get_last_received_at() <= last_received_at
     }
 }

@@ -9,6 +9,7 @@ use understudy_arbiter::{ListOptions, Versioned};
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::is_saturated;
 use understudy_operator::api::{ErrorCode, HostCpu, HostInfo, HostState};
+use understudy_protocol::compatibility;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{
     HostIdentity, HostLiveness, HostLoad, HostRecord, MatchRecord, MatchStatus,
@@ -138,27 +139,27 @@ impl ApiState {
         Ok(Versioned { value: entries.into_iter().collect(), revision })
     }
 
-    /// Returns the hosts of the members and of the spare. It calls the arbiter only if heartbeats do
+    /// Returns the hosts of the members and of the spares. It calls the arbiter only if heartbeats do
     /// not show that all of them run.
     pub(super) async fn read_match_hosts(
         &self,
         record: &MatchRecord,
         status: Option<&MatchStatus>,
     ) -> ApiResult<HostTable> {
-        let spare_name = status.and_then(|status| status.spare_host.as_ref());
-        let names =
-            [&record.primary.host.name, &record.backup.host.name].into_iter().chain(spare_name);
+        let spare_names = status.into_iter().flat_map(MatchStatus::list_spare_hosts);
+        let names: Vec<_> =
+            record.list_members().map(|member| &member.host.name).chain(spare_names).collect();
         let heard_hosts: Option<HostTable> =
-            names.clone().map(|name| self.find_heard_host(name)).collect();
+            names.iter().map(|name| self.find_heard_host(name)).collect();
         let has_members = |hosts: &HostTable| {
-            [&record.primary, &record.backup]
-                .iter()
+            record
+                .list_members()
                 .all(|member| hosts.get_condition(&member.host) == AgentCondition::Live)
         };
         if let Some(hosts) = heard_hosts.filter(has_members) {
             return Ok(hosts);
         }
-        let entries = try_join_all(names.map(|name| self.find_host(name))).await?;
+        let entries = try_join_all(names.into_iter().map(|name| self.find_host(name))).await?;
         Ok(entries.into_iter().flatten().collect())
     }
 
@@ -212,7 +213,7 @@ impl ApiState {
         let liveness = liveness.map(|it| it.value).filter(|liveness| liveness.agent == agent);
         let is_failed = membership.get_health(agent) == PeerHealth::Failed;
         // Liveness records also expire during an outage of the arbiter; heartbeats do not.
-        let is_heard = !is_failed && membership.get_last_heard(agent).is_some();
+        let is_heard = !is_failed && membership.get_last_received_at(agent).is_some();
         let is_local = agent == membership.get_local_record().identity.agent;
         let condition = match &liveness {
             _ if is_local || is_heard => AgentCondition::Live,
@@ -223,4 +224,8 @@ impl ApiState {
         let load = liveness.filter(|_| condition == AgentCondition::Live).map(|it| it.load);
         HostEntry { record, condition, load: load.unwrap_or_default() }
     }
+}
+
+pub(super) fn is_previous_release(host: &HostRecord) -> bool {
+    compatibility::is_previous_release(&host.compatibility_class)
 }

@@ -1,6 +1,5 @@
 //! The handlers that list, drain, cordon and remove hosts.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +9,6 @@ use axum::extract::State;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tokio::time::sleep;
-use understudy_core::detector::PeerHealth;
 use understudy_core::placement::find_refusal_reason;
 use understudy_operator::api::{ErrorCode, HostInfo, HostState, ReplicaInfo};
 use understudy_operator::client::format_host_path;
@@ -28,15 +26,6 @@ use crate::node::ReplicaRole;
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ApiState {
-    /// Returns the number of racks that have a running host that accepts spares.
-    pub(super) fn count_open_racks(&self) -> usize {
-        let hosts = self.node.get_membership().list_hosts().into_iter();
-        let hosts = hosts.filter(|it| {
-            it.health != PeerHealth::Failed && !it.record.is_draining && it.record.fault.is_none()
-        });
-        hosts.map(|host| host.record.identity.get_rack()).collect::<BTreeSet<_>>().len()
-    }
-
     /// Describes all hosts of `table`, with the more recent loads that heartbeats carry.
     pub(super) fn describe_hosts(&self, mut table: HostTable) -> Vec<HostInfo> {
         for summary in self.node.get_membership().list_hosts() {
@@ -137,7 +126,7 @@ fn get_role_name(role: ReplicaRole) -> &'static str {
         ReplicaRole::Primary => "primary",
         ReplicaRole::Backup => "backup",
         ReplicaRole::Candidate => "candidate",
-        ReplicaRole::Spare => "spare",
+        ReplicaRole::FurtherFollower | ReplicaRole::Spare => "spare",
     }
 }
 

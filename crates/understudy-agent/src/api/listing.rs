@@ -9,8 +9,10 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::ListOptions;
+use understudy_matchmaking::Lifecycle;
 use understudy_operator::api::{
     ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchQuery, MatchState, NEXT_PAGE_HEADER,
+    Phase,
 };
 
 use super::SharedState;
@@ -18,7 +20,8 @@ use super::error::{ApiResult, RequestError};
 use super::extract::{PathName, UrlQuery};
 use super::match_scan::{MatchBatch, MatchScan};
 use super::page_encoder::{PageEncoder, PageFormat};
-use super::summary::{describe_match, summarize_match};
+use super::records::StoredMatch;
+use super::summary::{apply_lifecycle, describe_match, summarize_match};
 use crate::match_history::{HistoryArchive, MAX_STATUS_HISTORY_LENGTH, merge_history};
 
 /// Four batches.
@@ -44,14 +47,20 @@ pub(super) async fn list_matches(
         return Err(RequestError::reject_request(message));
     }
     let labels = parse_labels(query.labels.as_deref().unwrap_or_default())?;
-    let filter = MatchFilter { state: query.state, host: query.host, labels };
+    let filter = MatchFilter {
+        state: query.state,
+        host: query.host,
+        labels,
+        pool: query.pool,
+        phase: query.phase,
+    };
     let format = PageFormat::negotiate_format(&headers);
     let options = ListOptions {
         start_after: query.start_after,
         limit: if format.is_stream { query.limit } else { Some(limit) },
         ..ListOptions::default()
     };
-    let scan = MatchScan::start_scan(state, options).await?;
+    let scan = MatchScan::start_listing(state, options).await?;
     match format.is_stream {
         true => stream_pages(scan, filter, format).await,
         false => encode_single_page(scan, filter, format).await,
@@ -64,20 +73,30 @@ struct MatchFilter {
     state: Option<MatchState>,
     host: Option<String>,
     labels: Vec<(String, String)>,
+    pool: Option<String>,
+    phase: Option<Phase>,
 }
 
 impl MatchFilter {
     fn is_selected(&self, summary: &MatchInfo) -> bool {
-        let hosts = [&summary.primary, &summary.backup, &summary.spare];
+        let has_host = |host| summary.members.iter().chain(&summary.spare).any(|it| it == host);
         self.state.is_none_or(|state| state == summary.state)
-            && (self.host.is_none() || hosts.contains(&&self.host))
+            && self.host.as_ref().is_none_or(has_host)
+            && (self.pool.is_none() || self.pool == summary.pool)
+            && (self.phase.is_none() || self.phase == summary.phase)
             && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
     }
 
     /// It takes milliseconds, which a claim must not wait for, so it runs on a blocking thread.
     fn append_batch(&self, encoder: &mut PageEncoder, batch: &MatchBatch) -> io::Result<()> {
+        let absent_lifecycle = Lifecycle::default();
+        let summarize_stored = |it: &StoredMatch| {
+            let mut summary = summarize_match(&it.record.value, it.status.as_ref(), &batch.hosts);
+            apply_lifecycle(&mut summary, it.lifecycle.as_deref().unwrap_or(&absent_lifecycle));
+            summary
+        };
         (batch.matches.iter())
-            .map(|it| summarize_match(&it.record.value, it.status.as_ref(), &batch.hosts))
+            .map(summarize_stored)
             .filter(|summary| self.is_selected(summary))
             .try_for_each(|summary| encoder.append_match(&summary))
     }
@@ -146,6 +165,7 @@ pub(super) async fn get_match(
     UrlQuery(query): UrlQuery<MatchQuery>,
 ) -> ApiResult<Json<MatchDetails>> {
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
+    let lifecycle = state.arbiter.get_record::<Lifecycle>(&name).await?;
     // A report enters the archive before it leaves the status, so this order of reads misses none.
     if let Some(status) = &mut view.stored.status
         && status.history.len() >= MAX_STATUS_HISTORY_LENGTH
@@ -156,5 +176,9 @@ pub(super) async fn get_match(
     }
     let (record, hosts) = (view.get_record(), &view.hosts);
     let change = state.list_failure_times(hosts).describe_change(record, hosts);
-    Ok(Json(describe_match(record, view.stored.status.as_ref(), hosts, change)))
+    let fleet = state.node.get_membership().list_hosts();
+    let lifecycle =
+        lifecycle.map(|it| it.value).filter(|it| it.belongs_to_match(record.descriptor.id));
+    let status = view.stored.status.as_ref();
+    Ok(Json(describe_match(record, status, hosts, &fleet, change, lifecycle.unwrap_or_default())))
 }

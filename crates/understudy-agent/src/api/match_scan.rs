@@ -6,17 +6,18 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ListOptions, RecordPages, Versioned};
+use understudy_matchmaking::Lifecycle;
 use understudy_protocol::ids::Revision;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_protocol::records::{MatchRecord, MatchStatus, StoredRecord};
 
 use super::ApiState;
 use super::error::ApiResult;
 use super::host_table::{AgentCondition, HostTable};
 use super::records::StoredMatch;
-use super::summary::rank_members;
+use super::summary::count_members;
 
 /// The limit on the writes that one listing makes at a time. They share a queue with claims.
-const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
+pub(super) const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
 
 /// The length of a further listing of statuses. One is needed if the range has more statuses than
 /// records, which differ by the few matches that start or are removed between the two reads.
@@ -34,7 +35,8 @@ pub(super) struct MatchBatch {
 pub(super) struct MatchScan {
     state: Arc<ApiState>,
     records: RecordPages<MatchRecord>,
-    statuses: StatusCursor,
+    statuses: JoinCursor<MatchStatus>,
+    lifecycles: Option<JoinCursor<Lifecycle>>,
     hosts: Arc<HostTable>,
     /// The revision up to which `hosts` reflects every write.
     hosts_revision: Revision,
@@ -43,12 +45,21 @@ pub(super) struct MatchScan {
 impl MatchScan {
     pub(super) async fn start_scan(state: Arc<ApiState>, options: ListOptions) -> ApiResult<Self> {
         let records = state.arbiter.start_listing(options.clone());
-        let statuses = StatusCursor::new(&state.arbiter, options);
+        let statuses = JoinCursor::new(&state.arbiter, options);
         // The batches arrive in the background, also while failed hosts are probed.
         let Versioned { value: hosts, revision: hosts_revision } =
             state.read_versioned_hosts().await?;
         let hosts = Arc::new(hosts);
-        Ok(Self { state, records, statuses, hosts, hosts_revision })
+        Ok(Self { state, records, statuses, lifecycles: None, hosts, hosts_revision })
+    }
+
+    /// Like [`Self::start_scan`], and also reads the lifecycles.
+    pub(super) async fn start_listing(
+        state: Arc<ApiState>,
+        options: ListOptions,
+    ) -> ApiResult<Self> {
+        let lifecycles = Some(JoinCursor::new(&state.arbiter, options.clone()));
+        Ok(Self { lifecycles, ..Self::start_scan(state, options).await? })
     }
 
     /// Returns the hosts of the latest batch.
@@ -64,10 +75,15 @@ impl MatchScan {
         let mut matches = Vec::with_capacity(page.records.len());
         let mut are_hosts_outdated = false;
         for (name, record) in page.records {
-            let status = self.statuses.take_status(&name).await?;
+            let status = self.statuses.take_record(&name).await?;
             let status_revision = status.as_ref().map(|it| it.revision).unwrap_or_default();
             let is_newer = record.revision.max(status_revision) > self.hosts_revision;
-            let stored = StoredMatch::new(record, status);
+            let mut stored = StoredMatch::new(record, status);
+            if let Some(lifecycles) = &mut self.lifecycles {
+                let lifecycle = lifecycles.take_record(&name).await?.map(|it| Box::new(it.value));
+                let id = stored.record.value.descriptor.id;
+                stored.lifecycle = lifecycle.filter(|lifecycle| lifecycle.belongs_to_match(id));
+            }
             // A table that is older than a record cannot show that one of its hosts has failed.
             are_hosts_outdated |= is_newer && !self.is_healthy(&stored, &self.hosts);
             matches.push(stored);
@@ -86,9 +102,9 @@ impl MatchScan {
         if record.end.is_some() {
             return !self.state.needs_settlement(record, hosts);
         }
-        let spare_host = stored.status.as_ref().and_then(|status| status.spare_host.as_ref());
-        rank_members(record, hosts) == [AgentCondition::Live; 2]
-            && spare_host.is_none_or(|name| hosts.can_hold_spare(name))
+        let mut spare_hosts = stored.status.iter().flat_map(MatchStatus::list_spare_hosts);
+        count_members(record, hosts, AgentCondition::Live) == record.list_members().count()
+            && spare_hosts.all(|name| hosts.can_hold_spare(name))
     }
 
     async fn settle_orphans(
@@ -113,37 +129,37 @@ impl MatchScan {
     }
 }
 
-/// The statuses' side of a merge join with the records.
-struct StatusCursor {
+/// The other side of a merge join with the match records.
+struct JoinCursor<T> {
     arbiter: Arbiter,
-    pages: RecordPages<MatchStatus>,
+    pages: RecordPages<T>,
     /// The remainder of the current page.
-    statuses: VecDeque<(String, Versioned<MatchStatus>)>,
+    records: VecDeque<(String, Versioned<T>)>,
     last_name: Option<String>,
     has_more: bool,
 }
 
-impl StatusCursor {
+impl<T: StoredRecord + Send + 'static> JoinCursor<T> {
     fn new(arbiter: &Arbiter, options: ListOptions) -> Self {
         Self {
             arbiter: arbiter.clone(),
             last_name: options.start_after.clone(),
             pages: arbiter.start_listing(options),
-            statuses: VecDeque::new(),
+            records: VecDeque::new(),
             has_more: true,
         }
     }
 
-    /// Returns the status of `name`, which must sort after the names of all earlier calls.
-    async fn take_status(&mut self, name: &str) -> ApiResult<Option<Versioned<MatchStatus>>> {
+    /// Returns the record of `name`, which must sort after the names of all earlier calls.
+    async fn take_record(&mut self, name: &str) -> ApiResult<Option<Versioned<T>>> {
         loop {
-            while self.statuses.pop_front_if(|(other, _)| other.as_str() < name).is_some() {}
-            if !self.statuses.is_empty() || !self.has_more {
-                let entry = self.statuses.pop_front_if(|(other, _)| other == name);
-                return Ok(entry.map(|(_, status)| status));
+            while self.records.pop_front_if(|(other, _)| other.as_str() < name).is_some() {}
+            if !self.records.is_empty() || !self.has_more {
+                let entry = self.records.pop_front_if(|(other, _)| other == name);
+                return Ok(entry.map(|(_, record)| record));
             }
             if let Some(page) = self.pages.receive_page().await? {
-                self.statuses = page.records.into();
+                self.records = page.records.into();
                 (self.last_name, self.has_more) = (page.last_name, page.has_more);
             } else {
                 self.pages = self.arbiter.start_listing(ListOptions {
@@ -184,16 +200,15 @@ mod tests {
                 unreachable_ports: Vec::new(),
                 overload: None,
                 second_spare_host: None,
-                former_spare_hosts: Vec::new(),
             };
             arbiter.put_record(&format!("{index:04}"), &status).await.unwrap();
         }))
         .await;
         for stride in [1, 7, 1000] {
             let options = ListOptions { limit: Some(10), ..ListOptions::default() };
-            let mut cursor = StatusCursor::new(&arbiter, options);
+            let mut cursor = JoinCursor::<MatchStatus>::new(&arbiter, options);
             for index in (0..end_index + 20).step_by(stride) {
-                let status = cursor.take_status(&format!("{index:04}")).await.unwrap();
+                let status = cursor.take_record(&format!("{index:04}")).await.unwrap();
                 assert_eq!(status.map(|it| it.value.id.0), Some(index).filter(has_status));
             }
         }

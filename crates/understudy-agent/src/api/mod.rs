@@ -1,22 +1,29 @@
 //! The operator API. Any agent serves any request, and forwards it where another host is needed.
 
+mod allocation;
+mod authorization;
 mod commands;
 mod error;
+mod events;
 mod extract;
 mod forward;
 mod host_probe;
 mod host_table;
 mod hosts;
+mod images;
 mod listing;
 mod match_scan;
 mod monitoring;
 mod overview;
 mod page_encoder;
+mod pools;
 mod probe_failures;
 mod records;
+mod relays;
 mod request_limits;
 mod results;
 mod routes;
+mod scoped_tokens;
 mod server;
 mod settlement;
 mod shared_sample;
@@ -26,6 +33,7 @@ mod state_changes;
 mod stop;
 mod summary;
 mod tokens;
+mod unverified_matches;
 mod upgrade_gate;
 
 use std::sync::Arc;
@@ -33,6 +41,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use understudy_arbiter::Arbiter;
+use understudy_matchmaking::MatchStore;
 use understudy_operator::api::Overview;
 use understudy_operator::client::transport::Transport;
 use understudy_operator::credentials::HostCredentials;
@@ -40,8 +49,11 @@ use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
 use self::monitoring::MonitoringSamples;
+pub use self::pools::run_matchmaking;
 use self::probe_failures::ProbeFailures;
+pub use self::relays::run_route_sweeper;
 pub use self::results::run_reconciler;
+use self::scoped_tokens::ScopedTokens;
 pub use self::server::start_api_server;
 pub use self::settlement::{restore_match_pointers, run_settlement};
 use self::upgrade_gate::UpgradeGate;
@@ -66,6 +78,7 @@ pub struct ApiState {
     cluster_key: ClusterKey,
     /// Comparing hashes takes constant time.
     operator_token_hash: blake3::Hash,
+    tokens: ScopedTokens,
     pub(crate) expiry: ExpiryTracker,
     is_shutting_down: AtomicBool,
     settlement_request: tokio::sync::Notify,
@@ -92,6 +105,7 @@ impl ApiState {
         Ok(Arc::new(Self {
             host_name: config.name.clone(),
             node,
+            tokens: ScopedTokens::load_revocations(&arbiter, &config.state_directory),
             arbiter,
             metrics,
             transport: Transport::new(&credentials.ca_certificate, &credentials.operator_token)?,
@@ -111,6 +125,10 @@ impl ApiState {
     /// Makes the readiness check fail and refuses an uncordon from now on.
     pub fn begin_shutdown(&self) {
         self.is_shutting_down.store(true, Ordering::Relaxed);
+    }
+
+    fn get_store(&self) -> &MatchStore {
+        &self.node.get_host().store
     }
 
     fn is_shutting_down(&self) -> bool {

@@ -16,6 +16,7 @@ use super::error::{ApiResult, RequestError};
 use super::extract::UrlQuery;
 use super::shared_sample::SharedSample;
 use super::{ApiState, SharedState};
+use crate::member_limit::find_shortage_cause;
 use crate::metrics::HostSample;
 use crate::node::ReplicaRole;
 
@@ -133,12 +134,15 @@ async fn encode_metrics(state: &ApiState) -> Bytes {
         state.arbiter.get_record::<HostLiveness>(&state.host_name),
         state.arbiter.check_added_shards(),
     );
-    let members = replicas.iter().filter(|replica| {
-        matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup) && replica.epoch.0 > 0
-    });
+    let members = replicas.iter().filter(|replica| replica.role.is_member() && replica.epoch.0 > 0);
     let primaries = replicas.iter().filter(|replica| replica.role == ReplicaRole::Primary);
     let record = state.node.get_membership().get_local_record();
+    let fleet = state.node.get_membership().list_hosts();
     let sample = HostSample {
+        shortage_causes: (primaries.clone())
+            .filter(|it| !it.is_starting && it.member_hosts.len() < it.copy_count)
+            .map(|replica| find_shortage_cause(&record, &replica.member_hosts, &fleet))
+            .collect(),
         unprotected_replica_count: members.filter(|replica| !replica.is_protected).count(),
         staged_primary_count: primaries.clone().filter(|replica| replica.is_staged).count(),
         unstaged_primary_count: (primaries.clone())

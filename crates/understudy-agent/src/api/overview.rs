@@ -9,14 +9,20 @@ use axum::Json;
 use axum::extract::State;
 use futures_util::future::try_join_all;
 use understudy_arbiter::ListOptions;
-use understudy_operator::api::{FailedHost, MatchState, Overview, RecentFailover, RecentMatch};
+use understudy_core::placement::HostSummary;
+use understudy_operator::api::{
+    FailedHost, MatchInfo, MatchState, Overview, PoolInfo, RecentFailover, RecentMatch,
+};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 use understudy_protocol::time::WallTime;
 
 use super::error::ApiResult;
+use super::host_table::{AgentCondition, HostTable};
 use super::match_scan::{MatchBatch, MatchScan};
-use super::summary::{describe_failover, summarize_state};
+use super::summary::{
+    count_members, describe_failover, explain_shortage, summarize_match, summarize_state,
+};
 use super::{ApiState, SharedState};
 use crate::match_history::{HistoryArchive, is_failure};
 
@@ -60,6 +66,8 @@ struct MatchReport {
 struct Totals {
     match_counts: BTreeMap<MatchState, u64>,
     recent_matches: BTreeMap<MatchState, Vec<RecentMatch>>,
+    underreplicated_count: u64,
+    underreplicated_matches: Vec<RecentMatch>,
     reports: Vec<MatchReport>,
     failed_hosts: HashMap<String, FailedHost>,
     /// The matches that `failed_hosts` counts, each with the name of the host.
@@ -70,6 +78,7 @@ impl Totals {
     /// It takes milliseconds, which a claim must not wait for, so it runs on a blocking thread.
     fn add_batch(&mut self, state: &ApiState, batch: MatchBatch) {
         let failure_times = state.list_failure_times(&batch.hosts);
+        let fleet = state.node.get_membership().list_hosts();
         for stored in batch.matches {
             let record = stored.record.value;
             let match_state = summarize_state(&record, stored.status.as_ref(), &batch.hosts);
@@ -80,6 +89,13 @@ impl Totals {
                 }
                 self.recent_matches.entry(match_state).or_default().push(change);
             }
+            if match_state == MatchState::Protected
+                && count_members(&record, &batch.hosts, AgentCondition::Live)
+                    < record.descriptor.get_copy_count()
+            {
+                let summary = summarize_match(&record, stored.status.as_ref(), &batch.hosts);
+                self.add_shortage(summary, &batch.hosts, &fleet);
+            }
             let history = stored.status.map(|status| status.history).unwrap_or_default();
             self.add_reports(record.descriptor.id, &record.descriptor.name, history);
         }
@@ -89,6 +105,24 @@ impl Totals {
             matches.truncate(MAX_LIST_LENGTH);
         }
         self.keep_latest_reports();
+    }
+
+    fn add_shortage(&mut self, summary: MatchInfo, hosts: &HostTable, fleet: &[HostSummary]) {
+        let (member_count, copy_count) = (summary.members.len(), summary.copy_count);
+        self.underreplicated_count += u64::from(member_count < copy_count.into());
+        if self.underreplicated_matches.len() < MAX_LIST_LENGTH
+            && let Some(cause) = explain_shortage(&summary, hosts, fleet)
+        {
+            self.underreplicated_matches.push(RecentMatch {
+                name: summary.name,
+                changed_at: None,
+                reason: format!(
+                    "{member_count} of {copy_count} copies: {}",
+                    cause.get_description()
+                ),
+                members: summary.members,
+            });
+        }
     }
 
     fn add_failed_hosts(&mut self, id: MatchId, history: &[ReconfigurationReport]) {
@@ -158,6 +192,7 @@ async fn compute_overview(state: &Arc<ApiState>) -> ApiResult<Overview> {
         totals = tokio::task::spawn_blocking(add_batch).await?;
     }
     totals.add_archived_reports(state).await?;
+    let pools = state.get_store().list_pools().await?;
     let mut failed_hosts: Vec<_> = totals.failed_hosts.into_values().collect();
     failed_hosts.sort_by_key(|host| (Reverse(host.latest_failover_at), host.name.clone()));
     failed_hosts.truncate(MAX_LIST_LENGTH);
@@ -171,7 +206,12 @@ async fn compute_overview(state: &Arc<ApiState>) -> ApiResult<Overview> {
         hosts: state.describe_hosts(scan.into_hosts()),
         match_counts: totals.match_counts,
         recent_matches: totals.recent_matches,
+        underreplicated_count: totals.underreplicated_count,
+        underreplicated_matches: totals.underreplicated_matches,
         recent_failovers: totals.reports.into_iter().map(describe_report).collect(),
         failed_hosts,
+        recent_events: state.get_store().list_recent_events(MAX_LIST_LENGTH).await?,
+        tokens: state.tokens.store.get_known_table().list_tokens(SystemTime::now().into()),
+        pools: pools.into_iter().map(|pool| PoolInfo { template: None, ..pool }).collect(),
     })
 }

@@ -2,6 +2,7 @@
 
 use futures_util::future::try_join_all;
 use understudy_arbiter::Versioned;
+use understudy_matchmaking::Lifecycle;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
 use understudy_protocol::records::{MatchOutcome, MatchRecord, MatchStatus};
 use understudy_results::list_holders;
@@ -10,15 +11,17 @@ use super::ApiState;
 use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostTable};
 use super::state_changes::describe_members;
-use super::summary::{derive_state, rank_members, summarize_match};
+use super::summary::{can_continue, derive_state, find_best_condition, summarize_match};
 use crate::clock::read_wall_time;
-use crate::retention::delete_status;
+use crate::match_removal::delete_match;
 
 /// The records of one match.
 #[derive(Clone)]
 pub(super) struct StoredMatch {
     pub(super) record: Versioned<MatchRecord>,
     pub(super) status: Option<MatchStatus>,
+    /// Only a listing reads it.
+    pub(super) lifecycle: Option<Box<Lifecycle>>,
 }
 
 impl StoredMatch {
@@ -28,7 +31,8 @@ impl StoredMatch {
         status: Option<Versioned<MatchStatus>>,
     ) -> Self {
         let id = record.value.descriptor.id;
-        Self { record, status: status.map(|it| it.value).filter(|status| status.id == id) }
+        let status = status.map(|it| it.value).filter(|status| status.id == id);
+        Self { record, status, lifecycle: None }
     }
 }
 
@@ -111,9 +115,9 @@ impl ApiState {
 
     /// Returns whether a write is due that only a member would otherwise make, and none can.
     pub(super) fn needs_settlement(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
-        let [best_condition, _] = rank_members(record, hosts);
+        let best_condition = find_best_condition(record, hosts);
         match &record.end {
-            None => best_condition == AgentCondition::Replaced && !record.is_unverified,
+            None => !can_continue(record, hosts, AgentCondition::Expired) && !record.is_unverified,
             Some(end) => {
                 let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
                 let holders = holders.map(|host| &host.record.value);
@@ -123,7 +127,7 @@ impl ApiState {
         }
     }
 
-    /// Records the loss of a match whose members are both gone for good, or deletes such a match
+    /// Records the loss of a match that no remaining member can continue, or deletes such a match
     /// after its retention time. Returns what is stored afterwards.
     pub(super) async fn settle_orphan(
         &self,
@@ -141,9 +145,9 @@ impl ApiState {
                 && self.delete_match(&stored.record).await?;
             return Ok((!is_deleted).then_some(stored));
         }
-        let checks = Vec::from_iter(
-            record.list_members().map(|it| self.arbiter.is_agent_replaced(&it.host)),
-        );
+        let replaced_hosts = (record.list_members().map(|member| &member.host))
+            .filter(|host| hosts.get_condition(host) == AgentCondition::Replaced);
+        let checks = Vec::from_iter(replaced_hosts.map(|it| self.arbiter.is_agent_replaced(it)));
         if try_join_all(checks).await?.contains(&false) {
             return Ok(Some(stored));
         }
@@ -151,10 +155,11 @@ impl ApiState {
         let status = stored.status.filter(|status| {
             current.as_ref().is_some_and(|current| current.value.descriptor.id == status.id)
         });
-        Ok(current.map(|record| StoredMatch { record, status }))
+        Ok(current.map(|record| StoredMatch { record, status, lifecycle: stored.lifecycle }))
     }
 
-    /// Records that the match is lost, unless `record` has changed. Returns what is stored afterwards.
+    /// Records that the match is lost, unless `record`, which is verified, has changed. Returns what is
+    /// stored afterwards.
     pub(super) async fn record_loss(
         &self,
         Versioned { value: record, revision }: &Versioned<MatchRecord>,
@@ -163,23 +168,18 @@ impl ApiState {
         let reason = describe_members(record, hosts, true);
         let lost = record.create_loss(reason.clone(), read_wall_time());
         let name = &record.descriptor.name;
-        let current = match record.is_unverified {
-            true => self.arbiter.resolve_unverified_record(*revision, &lost).await?,
-            false => self.arbiter.compare_and_swap(name, *revision, &lost).await?,
-        };
+        let current = self.arbiter.compare_and_swap(name, *revision, &lost).await?;
         if current.as_ref().is_some_and(|current| current.value == lost) {
-            tracing::error!(name, id = %record.descriptor.id, reason, "both members of the match are gone");
+            tracing::error!(name, id = %record.descriptor.id, reason, "the match is lost");
             self.metrics.record_match_end(&MatchOutcome::Lost);
             self.expiry.observe_end(record.descriptor.id);
+            self.node.get_host().announce_end(&record.descriptor, true);
         }
         Ok(current)
     }
 
     /// Deletes `record` and its status, unless it has changed. Returns whether it is absent.
     pub(super) async fn delete_match(&self, record: &Versioned<MatchRecord>) -> ApiResult<bool> {
-        let descriptor = &record.value.descriptor;
-        let name = &descriptor.name;
-        delete_status(&self.arbiter, descriptor.id, name).await?;
-        Ok(self.arbiter.remove_record::<MatchRecord>(name, record.revision).await?)
+        Ok(delete_match(&self.arbiter, self.get_store(), record).await?)
     }
 }

@@ -1,27 +1,27 @@
-//! The routes, their authentication and their OpenAPI document.
+//! The routes and their OpenAPI document.
 
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::header::{
-    AUTHORIZATION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
-};
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::middleware;
+use axum::response::Response;
 use axum::routing::{MethodRouter, delete, get, post};
 use axum::{Extension, Router};
 use understudy_operator::api::{ApiError, ErrorCode};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 
+use super::authorization::authorize_request;
 use super::error::RequestError;
 use super::extract::{EmptyQuery, UrlQuery};
+use super::relays;
 use super::request_limits::{RequestLimits, limit_request};
 use super::{
-    ApiState, SharedState, commands, hosts, listing, monitoring, overview, results, signals, start,
-    stop, tokens,
+    ApiState, SharedState, allocation, commands, events, hosts, images, listing, monitoring,
+    overview, pools, results, scoped_tokens, signals, start, stop, tokens,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -46,6 +46,22 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
         results::download_files,
         results::download_recording,
         results::copy_results,
+        pools::create_pool,
+        pools::list_pools,
+        pools::get_pool,
+        pools::update_pool,
+        pools::remove_pool,
+        pools::get_pool_generation,
+        allocation::allocate_match,
+        events::read_events,
+        scoped_tokens::create_token,
+        scoped_tokens::list_tokens,
+        scoped_tokens::revoke_token,
+        images::pull_image,
+        relays::create_route,
+        relays::list_group_routes,
+        relays::get_relay_key,
+        relays::get_relay_table,
         hosts::list_hosts,
         hosts::remove_host,
         hosts::list_replicas,
@@ -94,7 +110,17 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/hosts/{name}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{name}/cordon", post(hosts::cordon_host))
         .route("/v1/hosts/{name}/uncordon", post(hosts::uncordon_host))
+        .route("/v1/images/pull", post(images::pull_image))
+        .route("/v1/relay-groups/{name}/key", get(relays::get_relay_key))
+        .route("/v1/relay-groups/{name}/routes", get(relays::list_group_routes))
         .route("/v1/overview", get(overview::get_overview))
+        .route("/v1/pools", get(pools::list_pools))
+        .route("/v1/pools/{name}", get(pools::get_pool))
+        .route("/v1/pools/{name}/generation", get(pools::get_pool_generation))
+        .route("/v1/pools/{name}/allocations", post(allocation::allocate_match))
+        .route("/v1/matches/{name}/refresh", post(allocation::refresh_lifecycle))
+        .route("/v1/tokens", get(scoped_tokens::list_tokens).post(scoped_tokens::create_token))
+        .route("/v1/token-table/refresh", post(scoped_tokens::refresh_tokens))
         .route_layer(middleware::from_extractor::<UrlQuery<EmptyQuery>>());
     Router::new()
         .route("/v1/matches", get(listing::list_matches).post(start::start_match))
@@ -109,11 +135,18 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/matches/{name}/recording", get(results::download_recording))
         .route("/v1/matches/{name}/results", post(results::handle_order))
         .route("/v1/matches/{name}/results/{part}", get(results::read_part))
+        .route("/v1/matches/{name}/file-digest", post(results::hash_files))
         .route("/v1/matches/{name}/copy", post(results::copy_results))
+        .route("/v1/pools", post(pools::create_pool))
+        .route("/v1/pools/{name}", post(pools::update_pool).delete(pools::remove_pool))
+        .route("/v1/events", get(events::read_events))
+        .route("/v1/tokens/{name}", delete(scoped_tokens::revoke_token))
+        .route("/v1/matches/{name}/routes", post(relays::create_route))
+        .route("/v1/relay-groups/{name}/table", get(relays::get_relay_table))
         .merge(routes_without_query)
         .layer(Extension(start::PauseMonitor::start_monitor(state.arbiter.clone())))
         .route_layer(middleware::from_fn_with_state(RequestLimits::default(), limit_request))
-        .route_layer(middleware::from_fn_with_state(state.clone(), require_operator_token))
+        .route_layer(middleware::from_fn_with_state(state.clone(), authorize_request))
         // The routes below reveal no name of a match or host, and change nothing.
         .route("/healthz", get(monitoring::check_health))
         .route("/readyz", get(monitoring::check_readiness))
@@ -148,29 +181,6 @@ fn serve_asset(
     content: impl Into<Bytes>,
 ) -> MethodRouter<Arc<ApiState>> {
     get(([(CONTENT_TYPE, content_type)], content.into()))
-}
-
-impl ApiState {
-    pub(super) fn has_operator_token(&self, headers: &HeaderMap) -> bool {
-        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        credentials.and_then(|text| text.split_once(' ')).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("Bearer")
-                && blake3::hash(token.trim().as_bytes()) == self.operator_token_hash
-        })
-    }
-}
-
-async fn require_operator_token(
-    State(state): SharedState,
-    request: Request,
-    next: Next,
-) -> Response {
-    if state.has_operator_token(request.headers()) {
-        return next.run(request).await;
-    }
-    let error =
-        RequestError::new(ErrorCode::Unauthorized, "the operator token is missing or wrong");
-    ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
 }
 
 async fn finish_response(State(state): SharedState, mut response: Response) -> Response {

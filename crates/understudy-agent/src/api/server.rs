@@ -166,7 +166,7 @@ impl Server {
         let service = service_fn(|request: hyper::Request<_>| {
             if !history.borrow().has_token {
                 history.send_modify(|history| {
-                    history.has_token = self.state.has_operator_token(request.headers());
+                    history.has_token = self.state.has_known_token(request.headers());
                     history.http2_request_count += usize::from(is_http2);
                 });
             }

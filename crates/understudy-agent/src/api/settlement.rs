@@ -4,14 +4,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use understudy_arbiter::ListOptions;
 use understudy_core::detector::PeerHealth;
+use understudy_matchmaking::Observation;
 use understudy_operator::api::MatchState;
 use understudy_protocol::records::MatchRecord;
 
 use super::ApiState;
 use super::error::ApiResult;
-use super::match_scan::MatchScan;
+use super::match_scan::{MAX_CONCURRENT_WRITE_COUNT, MatchScan};
+use super::records::StoredMatch;
 use super::summary::derive_state;
 
 /// How often one agent of each compatibility class scans the matches while a host is down.
@@ -21,35 +24,61 @@ const LOSS_SCAN_INTERVAL: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
+/// How long an agent waits for the scan of another one, before it scans too.
+const SCAN_TIMEOUT_PER_HOST: Duration = Duration::from_millis(100);
+const MIN_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl ApiState {
-    /// Notes that an agent has been replaced or removed, which may be the second one of a match.
+    /// Notes that an agent has been replaced or removed, which may be the last one that could continue a match.
     pub fn request_settlement(&self) {
         self.settlement_request.notify_one();
     }
 
-    /// Returns whether a host is down, and this agent has the lowest id among the running ones of its class.
-    fn should_count_losses(&self) -> bool {
+    /// Returns whether this agent has the lowest id among the running ones of its class.
+    pub(super) fn is_first_agent_of_class(&self) -> bool {
         let membership = self.node.get_membership();
-        let (local, hosts) = (membership.get_local_record(), membership.list_hosts());
-        let (failed_hosts, running_hosts): (Vec<_>, Vec<_>) =
-            hosts.iter().partition(|host| host.health == PeerHealth::Failed);
-        !failed_hosts.is_empty()
-            && running_hosts.iter().all(|host| {
-                host.record.compatibility_class != local.compatibility_class
-                    || host.record.identity.agent >= local.identity.agent
-            })
+        let local = membership.get_local_record();
+        membership.list_hosts().iter().all(|host| {
+            host.health == PeerHealth::Failed
+                || host.record.compatibility_class != local.compatibility_class
+                || host.record.identity.agent >= local.identity.agent
+        })
+    }
+
+    fn get_scan_timeout(&self) -> Duration {
+        let host_count = self.node.get_membership().count_hosts();
+        MIN_SCAN_TIMEOUT.max(SCAN_TIMEOUT_PER_HOST * host_count as u32)
+    }
+
+    /// Returns whether a host is down, and this agent is the first of its class.
+    fn should_count_losses(&self) -> bool {
+        let hosts = self.node.get_membership().list_hosts();
+        hosts.iter().any(|host| host.health == PeerHealth::Failed) && self.is_first_agent_of_class()
     }
 }
 
-/// A scan settles the matches that it reads. It returns the number of lost ones without a recorded end.
+/// A scan settles the matches that it reads, and announces what their hosts have not.
+/// It returns the number of lost ones without a recorded end.
 async fn scan_matches(state: &Arc<ApiState>) -> ApiResult<usize> {
     let mut scan = MatchScan::start_scan(state.clone(), ListOptions::default()).await?;
-    let mut loss_count = 0;
+    let (store, mut loss_count) = (state.get_store(), 0);
+    let announcements = store.list_announcements().await?;
     while let Some(batch) = scan.read_batch().await? {
-        let records = batch.matches.iter().map(|stored| &stored.record.value);
-        loss_count += records
-            .filter(|it| it.end.is_none() && derive_state(it, &batch.hosts) == MatchState::Lost)
-            .count();
+        let mut due_matches = Vec::new();
+        for StoredMatch { record, status, .. } in &batch.matches {
+            let is_lost = derive_state(&record.value, &batch.hosts) == MatchState::Lost
+                && record.value.end.is_none();
+            loss_count += usize::from(is_lost);
+            let observation = Observation {
+                listening_id: status.as_ref().filter(|it| it.has_listened).map(|it| it.id),
+                lost_revision: is_lost.then_some(record.revision),
+            };
+            if announcements.is_due(record, observation) {
+                due_matches.push(store.announce_match(&record.value.descriptor.name, observation));
+            }
+        }
+        let results = stream::iter(due_matches).buffer_unordered(MAX_CONCURRENT_WRITE_COUNT);
+        results.try_collect::<Vec<_>>().await?;
     }
     Ok(loss_count)
 }
@@ -69,7 +98,11 @@ pub async fn restore_match_pointers(state: Arc<ApiState>) {
     let arbiter = state.arbiter.create_advisory_client();
     let restore_pointers = async || {
         arbiter.assign_root_identity().await?;
-        arbiter.restore_pointers(|it: &MatchRecord| it.descriptor.created_at).await
+        if arbiter.list_shards().await?.len() <= 1 {
+            return Ok(());
+        }
+        let scan = arbiter.restore_pointers(|it: &MatchRecord| it.descriptor.created_at);
+        arbiter.run_shared_scan("pointers", state.get_scan_timeout(), scan).await
     };
     while let Err(error) = restore_pointers().await {
         tracing::warn!(%error, "cannot search for matches that shard 0 lacks; retrying");
@@ -83,10 +116,15 @@ pub async fn run_settlement(state: Arc<ApiState>) {
 }
 
 async fn serve_requests(state: &Arc<ApiState>) {
+    let arbiter = state.arbiter.create_advisory_client();
+    let settle_matches = || {
+        let scan = async { scan_matches(state).await.map(drop) };
+        arbiter.run_shared_scan("losses", state.get_scan_timeout(), scan)
+    };
     loop {
         state.settlement_request.notified().await;
         let mut delay = MIN_RETRY_DELAY;
-        while let Err(error) = scan_matches(state).await {
+        while let Err(error) = settle_matches().await {
             tracing::warn!(error = %error.0, "cannot search for lost matches; retrying");
             tokio::time::sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(2 * delay);

@@ -46,7 +46,7 @@ fn create_forwarded_response(stop_age: Duration) -> Response {
             description = "Requests with the same key and signal deliver it once"),
     ),
     request_body = SignalRequest,
-    responses((status = NO_CONTENT, description = "Both members have the signal")),
+    responses((status = NO_CONTENT, description = "A commit quorum has the signal")),
 )]
 pub(super) async fn signal_match(
     State(state): SharedState,
@@ -90,7 +90,7 @@ pub(super) async fn signal_match(
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 
-/// Gives `command` to the replica on this host. The host of the backup passes it to the primary.
+/// Gives `command` to the replica on this host. The host of a follower passes it to the primary.
 /// Returns the stop age.
 async fn accept_forwarded_signal(
     state: &ApiState,
@@ -98,7 +98,7 @@ async fn accept_forwarded_signal(
     command: SignalCommand,
 ) -> ApiResult<Duration> {
     let record = view.get_record();
-    if record.backup.host.name == state.host_name {
+    if record.list_followers().any(|member| member.host.name == state.host_name) {
         signal_member(state, view, &record.primary, command).await
     } else {
         signal_locally(state, view, command).await
@@ -130,7 +130,7 @@ fn convert_error(error: CommandError) -> RequestError {
     }
 }
 
-/// Gives `command` to the host of `member`. That of the backup passes it to the primary.
+/// Gives `command` to the host of `member`. That of a follower passes it to the primary.
 /// Returns the stop age.
 async fn signal_member(
     state: &ApiState,
@@ -180,7 +180,7 @@ pub(super) async fn deliver_signal(
         }
         view.require_running()?;
         // This agent may be cut off from a primary that plays.
-        for member in [&record.primary, &record.backup] {
+        for member in record.list_members() {
             match signal_member(state, &view, member, command).await {
                 // A host without the arbiter and without the primary cannot pass the signal on.
                 Err(error)

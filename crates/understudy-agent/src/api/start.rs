@@ -15,7 +15,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::placement::{CpuShortage, HostSummary, PlacementRequest, Purpose};
 use understudy_core::replica::LISTEN_TIMEOUT;
 use understudy_operator::api::{
-    ErrorCode, MatchInfo, MatchState, NameGeneration, StartMatchRequest,
+    ErrorCode, MatchInfo, MatchState, NameGeneration, ShortageCause, StartMatchRequest,
 };
 use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor, MatchRecord};
@@ -27,9 +27,10 @@ use super::error::{ApiResult, RequestError};
 use super::extract::{EmptyQuery, IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
+use super::images::{pin_image, prepare_start};
 use super::records::MatchView;
 use super::results::read_console_tail;
-use super::summary::{has_listened, summarize_match};
+use super::summary::{explain_shortage, has_listened, summarize_match};
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
@@ -39,7 +40,7 @@ use crate::node::StartError;
 const MAX_PLACEMENT_ATTEMPT_COUNT: usize = 8;
 /// How long a request waits for its match to recover.
 const PROTECTION_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a repeated request waits for the spare, which may have no host with room.
+/// How long a repeated request waits for further copies, which may have no host with room.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The end of the console output that is shown if a protected program ends before it listens.
@@ -90,7 +91,7 @@ pub(super) async fn get_generation(
 
 /// Start a match.
 ///
-/// Returns once the match is listening, protected, and staged if there is a third rack. An equal
+/// Returns once the match is listening and protected, and has the copies for which there are hosts. An equal
 /// request returns the same match.
 #[utoipa::path(
     post, path = "/v1/matches", params(StartQuery), request_body = StartMatchRequest,
@@ -104,19 +105,48 @@ pub(super) async fn start_match(
     JsonBody(request): JsonBody<StartMatchRequest>,
 ) -> ApiResult<Json<MatchInfo>> {
     request.validate_values().map_err(RequestError::reject_request)?;
+    if !is_forwarded {
+        request.refuse_pool_label().map_err(RequestError::reject_request)?;
+    }
     let generation = match query.generation {
         Some(generation) => generation,
         None => infer_generation(&state, &pause_monitor, &request.name).await?,
     };
-    let start @ Start { request, .. } = &Start { request, generation };
-    if is_forwarded && !query.is_delegated {
-        return start_locally(&state, start).await.map(Json);
+    run_start(&state, Start { request, generation }, is_forwarded, query.is_delegated)
+        .await
+        .map(Json)
+}
+
+/// Does for the keeper of a pool what a request does.
+pub(super) async fn start_pool_match(
+    state: &Arc<ApiState>,
+    request: StartMatchRequest,
+    generation: u64,
+) -> ApiResult<MatchInfo> {
+    run_start(state, Start { request, generation }, false, false).await
+}
+
+async fn run_start(
+    state: &Arc<ApiState>,
+    mut start: Start,
+    is_forwarded: bool,
+    is_delegated: bool,
+) -> ApiResult<MatchInfo> {
+    let _image =
+        match if is_forwarded { Ok(None) } else { pin_image(state, &mut start.request).await } {
+            Ok(image) => image,
+            // The repetition of a start does not depend on the source of its image.
+            Err(error) => return find_earlier_start(state, &start).await?.ok_or(error),
+        };
+    let start @ Start { request, .. } = &start;
+    if is_forwarded && !is_delegated {
+        return start_locally(state, start).await;
     }
     // The chosen host looks for an earlier start too, but a named host may have failed since.
     if (request.primary_host.is_some() || request.backup_host.is_some())
-        && let Some(summary) = find_earlier_start(&state, start).await?
+        && let Some(summary) = find_earlier_start(state, start).await?
     {
-        return Ok(Json(summary));
+        return Ok(summary);
     }
     let backup_host = match &request.backup_host {
         Some(name) => Some(state.read_schedulable_host(name).await?),
@@ -128,14 +158,14 @@ pub(super) async fn start_match(
             if let Some(backup_host) = &backup_host {
                 require_same_class(&host, backup_host)?;
             }
-            start_on_host(&state, &host, start, LONG_PROBE_TIMEOUT).await?
+            start_on_host(state, &host, start, LONG_PROBE_TIMEOUT).await?
         }
         None => {
             let scope = if is_forwarded { PlacementScope::Cell } else { PlacementScope::Fleet };
-            state.report_isolation(place_match(&state, start, backup_host, scope).await).await?
+            state.report_isolation(place_match(state, start, backup_host, scope).await).await?
         }
     };
-    Ok(Json(summary))
+    Ok(summary)
 }
 
 /// Returns the match that an equal request has started, once it is protected. It is an error if any
@@ -164,7 +194,7 @@ async fn find_earlier_start(
     Err(RequestError::new(ErrorCode::NameTaken, format!("the name is taken: {reason}")))
 }
 
-/// Returns the match once it is protected, and has a spare or has lacked one for `staging_timeout`.
+/// Returns the match once it is protected, and has its copies or has lacked one for `staging_timeout`.
 /// A match that has listened and ended meanwhile has started, like one that ends after the response.
 async fn wait_until_protected(
     state: &Arc<ApiState>,
@@ -191,8 +221,9 @@ async fn wait_until_protected(
         }
         let elapsed = started_at.elapsed();
         if summary.state == MatchState::Protected {
-            if summary.spare.is_some() || elapsed >= staging_timeout || state.count_open_racks() < 3
-            {
+            let fleet = state.node.get_membership().list_hosts();
+            let cause = explain_shortage(&summary, &view.hosts, &fleet);
+            if cause != Some(ShortageCause::Pending) || elapsed >= staging_timeout {
                 return Ok(summary);
             }
         } else if elapsed > PROTECTION_TIMEOUT {
@@ -211,8 +242,10 @@ async fn describe_early_end(
     summary: &MatchInfo,
 ) -> RequestError {
     let ending = summary.exit_status.as_ref().map_or("ended".into(), ToString::to_string);
-    let mut message =
-        format!("cannot start match {}: the program {ending} before it listened", summary.name);
+    let mut message = format!(
+        "cannot start match {}: the program {ending} before it listened or reported its readiness",
+        summary.name
+    );
     let lifetime = summary.ended_at.and_then(|it| it.duration_since(summary.created_at).ok());
     if lifetime >= Some(LISTEN_TIMEOUT) {
         message += &format!(", which it must do within {LISTEN_TIMEOUT:?}");
@@ -388,11 +421,12 @@ async fn start_locally(
         return Err(RequestError::new(ErrorCode::Conflict, message));
     }
 
+    let prepared = prepare_start(state, request).await?;
     let descriptor = MatchDescriptor {
         id: state.node.generate_match_id(),
         name: request.name.clone(),
         ports: request.list_ports(),
-        labels: request.labels.clone(),
+        labels: prepared.labels,
         request_hash: request.compute_hash(),
         memory_request_bytes: request.memory_request_bytes,
         is_recorded: request.is_recorded,
@@ -400,14 +434,14 @@ async fn start_locally(
         created_at: read_wall_time(),
         arbiter_shard: choose_arbiter_shard(state),
         destinations: request.destinations.clone(),
+        copy_count: request.resolve_copy_count(state.node.get_default_copy_count()),
     };
-    let program = request.create_program_spec();
     let error = match state
         .node
         .start_match(
             descriptor,
             *generation,
-            program,
+            prepared.program,
             request.backup_host.clone(),
             request.spare_mode,
         )
@@ -434,6 +468,7 @@ async fn start_locally(
         // The start continues here, so no other host must get a further copy.
         StartError::ClaimUnanswered | StartError::Recovering => (ErrorCode::Timeout, ""),
         StartError::ProgramEnded { console_tail, .. }
+        | StartError::NotReady { console_tail }
         | StartError::NotListening { console_tail, .. } => {
             (ErrorCode::ProgramFailed, console_tail.as_str())
         }
@@ -452,20 +487,25 @@ fn check_paths(request: &StartMatchRequest, host_name: &str) -> ApiResult<()> {
         fs::metadata(path)
     };
     let program = &request.program;
-    let result = read_metadata(program).and_then(|metadata| match metadata {
-        _ if !metadata.is_file() => Err(io::Error::other("it is not a regular file")),
-        _ if metadata.permissions().mode() & 0o111 == 0 => {
-            Err(io::Error::other("the file is not executable"))
-        }
-        _ => Ok(()),
-    });
+    let has_image = request.image.is_some();
+    let check_program = || {
+        read_metadata(program).and_then(|metadata| match metadata {
+            _ if !metadata.is_file() => Err(io::Error::other("it is not a regular file")),
+            _ if metadata.permissions().mode() & 0o111 == 0 => {
+                Err(io::Error::other("the file is not executable"))
+            }
+            _ => Ok(()),
+        })
+    };
+    let result = if has_image { Ok(()) } else { check_program() };
     result.map_err(|error| {
         let message = format!("cannot execute program {program} on host {host_name}: {error}");
         RequestError::new(ErrorCode::ProgramFailed, message)
     })?;
 
-    for path in request.read_paths.iter().chain(&request.working_directory) {
-        let is_working_directory = request.working_directory.as_ref() == Some(path);
+    let working_directory = request.working_directory.as_ref().filter(|_| !has_image);
+    for path in request.read_paths.iter().chain(working_directory) {
+        let is_working_directory = working_directory == Some(path);
         let result = read_metadata(path).and_then(|metadata| match metadata {
             _ if metadata.is_dir() => Ok(()),
             _ if is_working_directory => Err(io::Error::other("it is not a directory")),

@@ -16,15 +16,16 @@ use crate::clock::read_host_time;
 pub(super) fn describe_members(record: &MatchRecord, hosts: &HostTable, is_lost: bool) -> String {
     let describe_member = |(role, Member { host, .. }): (_, &Member)| {
         let condition = match hosts.get_condition(host) {
-            AgentCondition::Live => is_lost.then_some("no longer has the replica")?,
+            AgentCondition::Live => is_lost.then_some("cannot continue the match")?,
             AgentCondition::Silent | AgentCondition::Expired => "stopped responding",
             AgentCondition::Replaced if hosts.0.contains_key(&host.name) => "was restarted",
             AgentCondition::Replaced => "was removed",
         };
         Some(format!("host {} ({role}) {condition}", host.name))
     };
-    let members = [("primary", &record.primary), ("backup", &record.backup)];
-    members.into_iter().filter_map(describe_member).collect::<Vec<_>>().join(", and ")
+    let members =
+        ["primary", "backup", "spare", "second spare"].into_iter().zip(record.list_members());
+    members.filter_map(describe_member).collect::<Vec<_>>().join(", and ")
 }
 
 /// When this agent last heard each failed agent, or first missed its liveness record.
@@ -63,9 +64,10 @@ impl FailureTimes {
             None => describe_members(record, hosts, false),
         };
         let find_time = |member: &Member| self.0.get(&member.host.agent).copied();
-        let failed_at = find_time(&record.primary).max(find_time(&record.backup));
+        let failed_at = record.list_members().filter_map(find_time).max();
         let changed_at = record.end.as_ref().map(|end| end.ended_at.into()).or(failed_at);
         let name = record.descriptor.name.clone();
-        Some(RecentMatch { name, changed_at, reason })
+        let members = record.list_members().map(|member| member.host.name.clone()).collect();
+        Some(RecentMatch { name, changed_at, reason, members })
     }
 }

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::Method;
+use axum::{Extension, Json};
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 use understudy_core::replica::SignalCommand;
-use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, StopRequest};
+use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, POOL_LABEL, StopRequest};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::records::Member;
 
+use super::authorization::Caller;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::SHORT_PROBE_TIMEOUT;
@@ -21,6 +23,9 @@ use super::records::MatchView;
 use super::signals::deliver_signal;
 use super::{ApiState, POLL_INTERVAL, SharedState};
 use crate::node::CommandError;
+
+/// The time between SIGTERM and SIGKILL for a match that a pool no longer needs.
+pub(super) const POOL_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 const MAX_STOP_TIMEOUT_SECONDS: u32 = 3600;
 /// The least time for which a match must be frozen before it is aborted. It outlasts a routine pause
@@ -34,7 +39,7 @@ const ABORT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 ///
 /// Sends SIGTERM, and SIGKILL after the timeout. The program receives each once, however often the
 /// request is repeated. A frozen match is ended without a signal. Returns once the end is recorded,
-/// and the results are saved unless that takes over 5 s more.
+/// and the results are saved unless that takes over 5 s more; see `has_unsaved_results`.
 #[utoipa::path(
     post, path = "/v1/matches/{name}/stop", params(("name" = String, Path), MatchQuery),
     request_body = StopRequest,
@@ -42,6 +47,7 @@ const ABORT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 )]
 pub(super) async fn stop_match(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     PathName(name): PathName,
     IsForwarded(is_forwarded): IsForwarded,
     UrlQuery(query): UrlQuery<MatchQuery>,
@@ -53,6 +59,11 @@ pub(super) async fn stop_match(
         )));
     }
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
+    if caller != Caller::Operator && !view.get_record().descriptor.labels.contains_key(POOL_LABEL) {
+        let message =
+            format!("a matchmaker token stops only the matches of pools, and {name} is none");
+        return Err(RequestError::new(ErrorCode::Forbidden, message));
+    }
     let grace_period = Duration::from_secs(timeout_seconds.into());
     if is_forwarded {
         abort_locally(&state, &view, grace_period.max(FROZEN_TIMEOUT)).await?;
@@ -60,12 +71,12 @@ pub(super) async fn stop_match(
         // The task ends the match even if the client disconnects.
         let result = tokio::spawn(end_match(state.clone(), view, grace_period)).await?;
         view = state.report_isolation(result).await?;
-        state.wait_for_manifest(view.clone()).await;
+        view = state.wait_for_manifest(view).await;
     }
     Ok(Json(view.summarize_match()))
 }
 
-async fn end_match(
+pub(super) async fn end_match(
     state: Arc<ApiState>,
     mut view: MatchView,
     grace_period: Duration,
@@ -138,7 +149,7 @@ async fn abort_match(
     let deadline = Instant::now() + ABORT_TIMEOUT;
     while view.get_record().end.is_none() {
         let cause = match abort_members(state, &view, frozen_timeout).await {
-            Ok(true) if view.get_record().is_unverified => {
+            Ok(_) if view.get_record().is_unverified => {
                 "the arbiter has lost data; run `understudy cluster accept-records`".into()
             }
             Ok(true) => "its members have not reached the arbiter".into(),
@@ -186,9 +197,8 @@ async fn confirm_loss(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
         let current_hosts = state.read_match_hosts(record, None).await?;
         ApiResult::Ok(is_absent && current_hosts.get_condition(host) >= AgentCondition::Expired)
     };
-    let results =
-        tokio::try_join!(confirm_absence(&record.primary), confirm_absence(&record.backup))?;
-    Ok(results == (true, true))
+    let checks = Vec::from_iter(record.list_members().map(confirm_absence));
+    Ok(!try_join_all(checks).await?.contains(&false))
 }
 
 /// Asks the members to record the end. Returns whether one has accepted, and fails if none has but
@@ -198,14 +208,12 @@ async fn abort_members(
     view: &MatchView,
     frozen_timeout: Duration,
 ) -> ApiResult<bool> {
-    let record = view.get_record();
-    let results = tokio::join!(
-        abort_member(state, view, &record.primary, frozen_timeout),
-        abort_member(state, view, &record.backup, frozen_timeout)
-    );
-    match results {
-        (Ok(true), _) | (_, Ok(true)) => Ok(true),
-        (primary, backup) => primary.and(backup),
+    let members = view.get_record().list_members();
+    let requests = Vec::from_iter(members.map(|it| abort_member(state, view, it, frozen_timeout)));
+    let results = join_all(requests).await;
+    match results.iter().any(|result| matches!(result, Ok(true))) {
+        true => Ok(true),
+        false => results.into_iter().try_fold(false, |_, result| result),
     }
 }
 

@@ -1,29 +1,62 @@
 //! The state of a match, derived from its record, its status and the condition of its hosts.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use understudy_operator::api::{Failover, MatchDetails, MatchInfo, MatchState, RecentMatch};
+use understudy_core::placement::HostSummary;
+use understudy_core::quorum::{get_commit_size, get_seal_size};
+use understudy_matchmaking::Lifecycle;
+use understudy_operator::api::{
+    Failover, MatchDetails, MatchInfo, MatchState, POOL_LABEL, Phase, RecentMatch, ShortageCause,
+};
 use understudy_protocol::records::{
     MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
 
-use super::host_table::{AgentCondition, HostTable};
+use super::host_table::{AgentCondition, HostTable, is_previous_release};
+use crate::member_limit::find_shortage_cause;
 
-/// Returns the conditions of the agents of the members, the better one first.
-pub(super) fn rank_members(record: &MatchRecord, hosts: &HostTable) -> [AgentCondition; 2] {
-    let mut conditions = [&record.primary, &record.backup].map(|it| hosts.get_condition(&it.host));
-    conditions.sort();
-    conditions
+/// Returns the best condition among the agents of the members.
+pub(super) fn find_best_condition(record: &MatchRecord, hosts: &HostTable) -> AgentCondition {
+    let conditions = record.list_members().map(|member| hosts.get_condition(&member.host));
+    conditions.min().expect("a match has a primary")
+}
+
+/// Returns the number of members whose agents are in `worst_condition` or a better one.
+pub(super) fn count_members(
+    record: &MatchRecord,
+    hosts: &HostTable,
+    worst_condition: AgentCondition,
+) -> usize {
+    record.list_members().filter(|it| hosts.get_condition(&it.host) <= worst_condition).count()
+}
+
+/// Returns whether the members in `worst_condition` or a better one can continue the match: the primary
+/// can add followers, and a seal quorum can take over.
+pub(super) fn can_continue(
+    record: &MatchRecord,
+    hosts: &HostTable,
+    worst_condition: AgentCondition,
+) -> bool {
+    hosts.get_condition(&record.primary.host) <= worst_condition
+        || count_members(record, hosts, worst_condition)
+            >= get_seal_size(record.list_members().count())
+}
+
+fn has_commit_quorum(record: &MatchRecord, hosts: &HostTable) -> bool {
+    hosts.get_condition(&record.primary.host) == AgentCondition::Live
+        && count_members(record, hosts, AgentCondition::Live)
+            >= get_commit_size(record.list_members().count())
 }
 
 pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchState {
-    match (record.end.as_ref().map(|end| &end.outcome), rank_members(record, hosts)) {
-        (Some(MatchOutcome::Ended(_)), _) => MatchState::Ended,
-        (Some(MatchOutcome::Lost), _) => MatchState::Lost,
-        (None, _) if record.is_unverified => MatchState::Unverified,
-        (None, [_, AgentCondition::Live]) => MatchState::Protected,
-        (None, [AgentCondition::Live | AgentCondition::Silent, _]) => MatchState::Recovering,
-        (None, _) => MatchState::Lost,
+    match record.end.as_ref().map(|end| &end.outcome) {
+        Some(MatchOutcome::Ended(_)) => MatchState::Ended,
+        Some(MatchOutcome::Lost) => MatchState::Lost,
+        None if record.is_unverified => MatchState::Unverified,
+        None if has_commit_quorum(record, hosts) => MatchState::Protected,
+        None if can_continue(record, hosts, AgentCondition::Silent) => MatchState::Recovering,
+        None => MatchState::Lost,
     }
 }
 
@@ -55,70 +88,124 @@ pub(super) fn summarize_match(
 ) -> MatchInfo {
     let state = summarize_state(record, status, hosts);
     let is_running = !matches!(state, MatchState::Ended | MatchState::Lost);
+    // A silent follower may only be paused, but a match that plays without it does not count on it.
+    let worst_condition = match state {
+        MatchState::Starting | MatchState::Protected => AgentCondition::Live,
+        _ => AgentCondition::Silent,
+    };
     let get_host_name = |member: &Member| {
-        let may_exist = hosts.get_condition(&member.host) <= AgentCondition::Silent;
+        let may_exist = hosts.get_condition(&member.host) <= worst_condition;
         (is_running && may_exist).then(|| member.host.name.clone())
     };
+    let primary = get_host_name(&record.primary);
+    let mut members: Vec<_> = record.list_members().filter_map(get_host_name).collect();
+    let mut followers = members.iter().skip(usize::from(primary.is_some())).cloned();
+    let (backup, second_follower) = (followers.next(), followers.next());
     // A primary abandons a spare on a draining host, but its status says so only later.
-    let spare_hosts = (status.into_iter())
+    let mut spare_hosts = (status.into_iter())
         .filter(|status| is_running && status.epoch == record.epoch)
-        .flat_map(|status| [&status.spare_host, &status.second_spare_host])
-        .map_while(|name| name.clone().filter(|name| hosts.can_hold_spare(name)));
-    let [primary, backup] = [&record.primary, &record.backup].map(get_host_name);
-    let further_hosts: Vec<_> =
-        record.further_followers.iter().filter_map(get_host_name).chain(spare_hosts).collect();
+        .flat_map(MatchStatus::list_spare_hosts)
+        .filter(|name| hosts.can_hold_spare(name))
+        .filter(|name| record.list_members().all(|member| member.host.name != **name))
+        .cloned()
+        .peekable();
+    let spare = second_follower.or_else(|| spare_hosts.peek().cloned());
+    // The spares of the previous release run the log, although its record does not name them.
+    let is_previous_release = has_previous_release_member(record, hosts);
+    if is_previous_release {
+        members.extend(spare_hosts);
+    }
+    let mut labels = record.descriptor.labels.clone();
+    let pool = labels.remove(POOL_LABEL);
     MatchInfo {
         name: record.descriptor.name.clone(),
         state,
         epoch: record.epoch.0,
-        spare: further_hosts.first().cloned(),
-        members: primary.iter().chain(&backup).cloned().chain(further_hosts).collect(),
         primary,
         backup,
+        spare,
+        members,
+        copy_count: record.descriptor.get_copy_count() as u8,
         drift_count: record.drift_count,
         preemption_count: record.preemption_count,
+        undecided_count: record.undecided_count,
         id: record.descriptor.id.to_string(),
         ports: record.descriptor.ports.clone(),
-        labels: record.descriptor.labels.clone(),
+        labels,
+        pool,
+        phase: None,
+        allocated_at: None,
+        annotations: BTreeMap::new(),
         created_at: SystemTime::from(record.descriptor.created_at),
         ended_at: record.end.as_ref().map(|end| SystemTime::from(end.ended_at)),
         exit_status: record.end.as_ref().and_then(|end| match &end.outcome {
             MatchOutcome::Ended(status) => Some(status.clone()),
             MatchOutcome::Lost => None,
         }),
+        // The previous release writes no manifest.
+        has_unsaved_results: state == MatchState::Ended
+            && !is_previous_release
+            && record.end.as_ref().is_some_and(|end| end.manifest.is_none()),
+        has_unverified_files: (record.end.as_ref().and_then(|end| end.manifest.as_ref()))
+            .is_some_and(|manifest| manifest.has_unverified_files),
     }
 }
 
-/// Returns whether the match has ended, and its results have no manifest. The previous release writes none.
-fn has_unsaved_results(record: &MatchRecord, hosts: &HostTable) -> bool {
+/// Adds the `lifecycle` of the match to `summary`. It is the default if none is stored.
+pub(super) fn apply_lifecycle(summary: &mut MatchInfo, lifecycle: &Lifecycle) {
+    let has_phase = summary.pool.is_some() || *lifecycle != Lifecycle::default();
+    summary.phase = has_phase.then_some(match lifecycle.phase {
+        phase if summary.ended_at.is_some() || phase == Phase::Shutdown => Phase::Shutdown,
+        // The arbiter may have lost its allocation.
+        _ if summary.pool.is_some() && !lifecycle.is_verified_pool_match() => Phase::Allocated,
+        phase => phase,
+    });
+    summary.allocated_at = lifecycle.allocated_at.map(SystemTime::from);
+    summary.labels.extend(lifecycle.labels.clone());
+    summary.annotations.clone_from(&lifecycle.annotations);
+}
+
+fn has_previous_release_member(record: &MatchRecord, hosts: &HostTable) -> bool {
     let mut member_hosts = record.list_members().filter_map(|it| hosts.0.get(&it.host.name));
-    record
-        .end
-        .as_ref()
-        .is_some_and(|end| end.outcome != MatchOutcome::Lost && end.manifest.is_none())
-        && !member_hosts.any(|host| super::results::is_previous_release(&host.record.value))
+    member_hosts.any(|host| is_previous_release(&host.record.value))
+}
+
+/// Returns why the running match of `summary` has fewer members than it aims for, if it has.
+pub(super) fn explain_shortage(
+    summary: &MatchInfo,
+    hosts: &HostTable,
+    fleet: &[HostSummary],
+) -> Option<ShortageCause> {
+    let member_host = &hosts.0.get(summary.members.first()?)?.record.value;
+    (summary.members.len() < summary.copy_count.into())
+        .then(|| find_shortage_cause(member_host, &summary.members, fleet))
 }
 
 pub(super) fn describe_match(
     record: &MatchRecord,
     status: Option<&MatchStatus>,
     hosts: &HostTable,
+    fleet: &[HostSummary],
     change: Option<RecentMatch>,
+    lifecycle: Lifecycle,
 ) -> MatchDetails {
     let current_status = status.filter(|status| status.epoch == record.epoch);
+    let mut summary = summarize_match(record, status, hosts);
+    apply_lifecycle(&mut summary, &lifecycle);
     MatchDetails {
-        summary: summarize_match(record, status, hosts),
+        counters: lifecycle.counters,
+        lists: lifecycle.lists,
+        shortage_cause: explain_shortage(&summary, hosts, fleet),
+        summary,
         changed_at: change.as_ref().and_then(|change| change.changed_at),
-        reason: change.map(|change| match has_unsaved_results(record, hosts) {
-            true => format!("{}; the results are not saved yet", change.reason),
-            false => change.reason,
-        }),
+        reason: change.map(|change| change.reason),
         memory_request_bytes: record.descriptor.memory_request_bytes,
         is_recorded: record.descriptor.is_recorded,
         memory_drift_step: current_status.and_then(|status| status.memory_drift_step),
         unsupported_features: status.map(|it| it.unsupported_features.clone()).unwrap_or_default(),
         destinations: record.descriptor.destinations.iter().map(ToString::to_string).collect(),
         unreachable_ports: status.map(|it| it.unreachable_ports.clone()).unwrap_or_default(),
+        crash: record.end.as_ref().and_then(|end| end.crash.as_deref()).map(Into::into),
         overload: status.and_then(|it| it.overload.as_ref()).map(Into::into),
         connection_failures: status.map(|it| it.connection_failures.clone()).unwrap_or_default(),
         history: status.iter().flat_map(|it| &it.history).map(describe_failover).collect(),

@@ -31,6 +31,7 @@ const LOAD_PUBLICATION_TIME: Duration = CPU_MEASUREMENT_TIME
 const MIN_RACK_COUNT: usize = 3;
 
 /// The largest `memory_request_bytes` of the running matches on each pair of agents, given by `agent_id`.
+/// A pair is the primary and the backup, which are all members of a match of the previous release.
 type MemberPairs = BTreeMap<[String; 2], u64>;
 
 impl ApiState {
@@ -188,7 +189,7 @@ fn has_stranded_matches<'a>(
         let moving_bytes = (hosts.iter().filter(|host| is_moving(host)))
             .map(|host| u128::from(host.memory_reserved_bytes))
             .sum();
-        !has_room(hosts, &targets)
+        !has_capacity(hosts, &targets)
             || (members.iter().filter(|member| is_moving(member.host)))
                 .any(|member| !member.has_target(&targets, moving_bytes, is_moving(member.peer)))
     })
@@ -215,7 +216,7 @@ fn lacks_racks(hosts: &[&HostInfo]) -> bool {
 }
 
 /// Returns whether the matches on `sources` fit on `targets`, which are some of them.
-fn has_room(sources: &[&HostInfo], targets: &[&HostInfo]) -> bool {
+fn has_capacity(sources: &[&HostInfo], targets: &[&HostInfo]) -> bool {
     let sum = |hosts: &[&HostInfo], get_value: fn(&HostInfo) -> u64| {
         hosts.iter().map(|host| u128::from(get_value(host))).sum::<u128>()
     };

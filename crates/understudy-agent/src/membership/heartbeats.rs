@@ -5,19 +5,21 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use understudy_core::detector::{POLL_INTERVAL, PeerHealth};
 use understudy_network::datagram::{DatagramOpener, DatagramSealer};
-use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
+use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch, request_arrival_times};
 use understudy_protocol::codec::{decode_value, encode_into};
 use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::sink::{PacketSink, UdpPath};
+use understudy_protocol::time::HostTime;
 use understudy_protocol::token::ClusterKey;
 
 use super::shared::Shared;
-use crate::clock::read_host_time;
+use crate::clock::{read_host_time, read_wall_time_at};
 
 /// The datagram channel of this thread. Shards number theirs from 0.
 const HEARTBEAT_CHANNEL: u16 = u16::MAX;
@@ -28,6 +30,8 @@ const MAX_BATCH_COUNT: usize = 512;
 
 /// The bound on `local_ips`. On overflow all are forgotten and learned again.
 const MAX_AGENT_COUNT: usize = 4_096;
+
+const LOSS_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 struct HeartbeatThread {
     shared: Arc<Shared>,
@@ -48,7 +52,9 @@ pub(super) fn spawn_thread(
     cluster_key: &ClusterKey,
     socket: UdpSocket,
     handle_health_change: impl FnMut(AgentId, PeerHealth) + Send + 'static,
+    handle_overdue_change: impl FnMut() + Send + 'static,
 ) -> io::Result<()> {
+    request_arrival_times(&socket)?;
     let local_agent = shared.lock_detector().get_local_record().identity.agent;
     let thread = HeartbeatThread {
         shared: shared.clone(),
@@ -63,12 +69,18 @@ pub(super) fn spawn_thread(
         datagram: Vec::new(),
     };
     let builder = std::thread::Builder::new().name("heartbeats".into());
-    builder.spawn(move || thread.run_loop(handle_health_change)).map(drop)
+    builder.spawn(move || thread.run_loop(handle_health_change, handle_overdue_change)).map(drop)
 }
 
 impl HeartbeatThread {
     /// Polls the socket on a timer: a wake-up per heartbeat would cost ten times as many.
-    fn run_loop(mut self, mut handle_health_change: impl FnMut(AgentId, PeerHealth)) {
+    fn run_loop(
+        mut self,
+        mut handle_health_change: impl FnMut(AgentId, PeerHealth),
+        mut handle_overdue_change: impl FnMut(),
+    ) {
+        understudy_supervisor::request_short_time_slices();
+        let mut next_loss_warning_at = HostTime(0);
         while !self.shared.is_stopped.load(Ordering::Relaxed) {
             self.receive_heartbeats();
             let mut detector = self.shared.lock_detector();
@@ -76,10 +88,21 @@ impl HeartbeatThread {
                 self.outgoing.push((destination, heartbeat));
             });
             let health_changes = detector.take_health_changes();
+            let has_overdue_change = detector.take_overdue_change();
             let deadline = detector.get_next_deadline();
+            let has_lossy_link = detector.has_lossy_link();
             drop(detector);
 
+            if has_overdue_change {
+                handle_overdue_change();
+            }
             self.send_heartbeats();
+            if has_lossy_link && deadline >= next_loss_warning_at {
+                next_loss_warning_at = deadline + LOSS_WARNING_INTERVAL;
+                tracing::warn!(
+                    "over 20% of the heartbeats of this host are lost, so its primaries hand over"
+                );
+            }
             for (agent, health) in health_changes {
                 handle_health_change(agent, health);
                 if health == PeerHealth::Failed {
@@ -97,7 +120,13 @@ impl HeartbeatThread {
                     tracing::warn!(%error, "receiving heartbeats failed");
                     0
                 });
-            for (path, packet) in self.receive_batch.get_packets() {
+            let now = read_host_time();
+            let wall_time = read_wall_time_at(now);
+            for (path, arrived_at, packet) in self.receive_batch.get_timed_packets() {
+                // The bound covers a step of the wall clock, and lets the detector notice a stall of this thread.
+                let age = arrived_at.map(|time| wall_time - time).unwrap_or_default();
+                let arrived_at =
+                    HostTime(now.0.saturating_sub(age.min(POLL_INTERVAL).as_nanos() as u64));
                 if let Some((sender, None, payload)) = self.opener.open_datagram(packet)
                     && let Ok(heartbeat) = decode_value(payload)
                 {
@@ -105,11 +134,7 @@ impl HeartbeatThread {
                         self.local_ips.clear();
                     }
                     self.local_ips.insert(sender, path.local_ip);
-                    self.shared.lock_detector().handle_heartbeat(
-                        read_host_time(),
-                        sender,
-                        heartbeat,
-                    );
+                    self.shared.lock_detector().handle_heartbeat(arrived_at, sender, heartbeat);
                 }
             }
             if packet_count < BATCH_PACKET_COUNT {

@@ -18,11 +18,13 @@ use understudy_arbiter::{Arbiter, ArbiterError, MAX_SHARD_COUNT};
 use understudy_core::detector::{Detector, PeerHealth};
 use understudy_core::placement::{
     CpuShortage, HostSummary, MovableMember, Placement, PlacementRequest, RebalanceAdvice,
+    classify_cpu_pressure,
 };
 use understudy_network::link::LinkPool;
 use understudy_protocol::heartbeat::PlayerReport;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
+use understudy_protocol::replication::CpuPressure;
 use understudy_protocol::time::HostTime;
 use understudy_protocol::token::ClusterKey;
 
@@ -52,6 +54,8 @@ pub struct MembershipConfig {
     pub link_pool: LinkPool,
     /// The failure timeout of a quiet pair of hosts.
     pub failure_timeout: Duration,
+    /// Runs on the heartbeat thread whenever [`Membership::is_overdue`] changes. It must not block.
+    pub handle_overdue_change: Box<dyn FnMut() + Send>,
 }
 
 /// The reason why a host could not join the cluster.
@@ -109,8 +113,14 @@ impl Membership {
         arbiter: Arbiter,
         handle_health_change: impl FnMut(AgentId, PeerHealth) + Send + 'static,
     ) -> Result<Self, MembershipError> {
-        let MembershipConfig { record, cluster_key, heartbeat_socket, link_pool, failure_timeout } =
-            config;
+        let MembershipConfig {
+            record,
+            cluster_key,
+            heartbeat_socket,
+            link_pool,
+            failure_timeout,
+            handle_overdue_change,
+        } = config;
         let now = read_host_time();
         let seed = record.identity.agent.0;
         let shared = Arc::new(Shared {
@@ -126,7 +136,13 @@ impl Membership {
             is_stopped: AtomicBool::new(false),
         });
         let mut work = BackgroundWork { shared: shared.clone(), tasks: JoinSet::new() };
-        heartbeats::spawn_thread(&shared, &cluster_key, heartbeat_socket, handle_health_change)?;
+        heartbeats::spawn_thread(
+            &shared,
+            &cluster_key,
+            heartbeat_socket,
+            handle_health_change,
+            handle_overdue_change,
+        )?;
 
         let arbiter = arbiter.create_advisory_client();
         let mut follower = HostListFollower::new(shared.clone(), arbiter.clone());
@@ -151,14 +167,36 @@ impl Membership {
         self.work.shared.lock_detector().get_health(agent)
     }
 
+    /// Returns the result of [`Detector::is_overdue`].
+    pub fn is_overdue(&self, agent: AgentId) -> bool {
+        self.work.shared.lock_detector().is_overdue(agent)
+    }
+
+    /// Returns the result of [`Detector::has_lossy_link`].
+    pub fn has_lossy_link(&self) -> bool {
+        self.work.shared.lock_detector().has_lossy_link()
+    }
+
     /// Returns whether the heartbeats of this host have had a gap after `since`.
     pub fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
         self.work.shared.lock_detector().has_paused_since(now, since)
     }
 
-    /// Returns the time within which the failed host of `agent` will probably be back.
-    pub fn get_expected_pause(&self, agent: AgentId) -> Duration {
-        self.work.shared.lock_detector().get_expected_pause(agent)
+    /// Returns what a slow primary would gain by a hand-over to this host.
+    pub fn get_cpu_pressure(&self) -> CpuPressure {
+        classify_cpu_pressure(&self.work.shared.lock_detector().get_local_status())
+    }
+
+    pub(crate) fn record_slow_primary(&self) {
+        let mut detector = self.work.shared.lock_detector();
+        let was_slow = detector.get_local_status().is_slow;
+        detector.record_slow_primary(read_host_time());
+        drop(detector);
+        if !was_slow {
+            tracing::warn!(
+                "primaries on this host are slow, so they hand over to hosts that are not"
+            );
+        }
     }
 
     /// Records that data of a transfer has just arrived from `agent`, as evidence that it is alive.
@@ -167,13 +205,13 @@ impl Membership {
     }
 
     /// Returns the `read_host_time` at which the latest heartbeat of `agent` was read.
-    pub fn get_last_heard(&self, agent: AgentId) -> Option<HostTime> {
-        self.work.shared.lock_detector().get_last_heard(agent)
+    pub fn get_last_received_at(&self, agent: AgentId) -> Option<HostTime> {
+        self.work.shared.lock_detector().get_last_received_at(agent)
     }
 
     /// Returns when `agent`, which has failed, was last heard, or else when its liveness record was first missed.
     pub fn find_failure_time(&self, agent: AgentId) -> Option<HostTime> {
-        self.get_last_heard(agent)
+        self.get_last_received_at(agent)
             .or_else(|| self.work.shared.lock_placement().get_expiry_time(agent))
     }
 

@@ -26,7 +26,12 @@ impl Node {
                 let replicas = slots.map(|slot| slot.replica);
                 let primaries = replicas.filter(|replica| replica.get_role() == Role::Primary);
                 let primary = primaries.max_by_key(|replica| replica.get_epoch())?;
-                let now = read_host_time();
+                let (now, mut command) = (read_host_time(), command);
+                if let (SignalCommand::TERMINATE, Some(image)) =
+                    (command, &primary.get_program().image)
+                {
+                    command.number = image.stop_signal;
+                }
                 Some((primary.request_signal(now, command)?, primary.get_stop_age(now)))
             });
             let (state, stop_age) = state.await.ok_or(CommandError::NotHosted)?;

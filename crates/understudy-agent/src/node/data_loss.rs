@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use understudy_arbiter::{Arbiter, ArbiterError};
-use understudy_core::replica::Role;
 use understudy_protocol::records::MatchRecord;
 
 use super::Node;
 
-/// The time between the reads of the members of a host. All hosts must finish within
+/// The time between the reads of the replicas of a host. All hosts must finish within
 /// [`understudy_arbiter::RESTORATION_DURATION`].
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -19,8 +18,7 @@ impl Node {
     pub(super) async fn recover_from_data_losses(self) {
         let arbiter = self.host.arbiter.create_advisory_client();
         let mut losses = arbiter.subscribe_to_data_losses();
-        let verify_members =
-            || self.verify_records(|role| role != Role::Spare, VERIFICATION_INTERVAL);
+        let verify_replicas = || self.verify_records(|_| true, VERIFICATION_INTERVAL);
         let mut has_failed = false;
         while has_failed || losses.changed().await.is_ok() {
             losses.mark_unchanged();
@@ -32,11 +30,11 @@ impl Node {
                 .list_copies()
                 .iter()
                 .for_each(|copy| results.request_reconciliation(copy.get_id()));
-            let ((), result) = tokio::join!(verify_members(), restore_shards(&arbiter));
+            let ((), result) = tokio::join!(verify_replicas(), restore_shards(&arbiter));
             has_failed = result.is_err();
             match result {
                 // A primary can store its status only once the pointer to its record exists.
-                Ok(()) => verify_members().await,
+                Ok(()) => verify_replicas().await,
                 Err(error) => {
                     tracing::warn!(%error, "cannot restore the arbiter shards; retrying");
                     tokio::time::sleep(RETRY_DELAY).await;

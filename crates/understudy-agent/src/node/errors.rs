@@ -47,6 +47,14 @@ pub enum StartError {
         /// The end of its console output.
         console_tail: String,
     },
+    /// The program did not report its readiness in time.
+    #[error(
+        "the program did not call Ready, Reserve or Allocate of the Agones SDK within {LISTEN_TIMEOUT:?}, or before its output reached the bound on held bytes"
+    )]
+    NotReady {
+        /// The end of its console output.
+        console_tail: String,
+    },
     /// The match process could not be run, for this reason.
     #[error("the match process failed: {0}")]
     ProcessFailed(String),
@@ -67,6 +75,7 @@ impl From<StartFailure> for StartError {
             StartFailure::NotListening { ports, console_tail } => {
                 Self::NotListening { ports, console_tail }
             }
+            StartFailure::NotReady { console_tail } => Self::NotReady { console_tail },
             StartFailure::NoBackupHost => {
                 Self::NoCapacity("no other host accepted the backup".into())
             }
@@ -83,7 +92,7 @@ pub enum CommandError {
     /// The host has no replica of the match in the required role. The match may just have moved.
     #[error("this host has no such replica of the match")]
     NotHosted,
-    /// The signal is queued or logged, but the backup has not verified it yet.
+    /// The signal is queued or logged, but no commit quorum has it yet.
     #[error("the match is frozen, so the signal is not committed yet")]
     Uncommitted,
     /// An abort was refused, since the match can still receive a signal.
@@ -100,9 +109,6 @@ pub enum CommandError {
     /// The host for the new backup became unavailable during a rebalancing move. The match continues unchanged.
     #[error("the target host of the migration has failed, or accepts no replicas")]
     MigrationTargetFailed,
-    /// A repair replaced the other member during a move to a named host, which is then withdrawn.
-    #[error("the other member was replaced during the migration")]
-    MigrationSuperseded,
     /// The move of a backup has kept its primary on a draining host.
     #[error(
         "the target was not ready in time, and a drain of the host of the primary takes precedence"
@@ -111,7 +117,4 @@ pub enum CommandError {
     /// The host was uncordoned before it was empty.
     #[error("the host was uncordoned during its drain")]
     DrainCancelled,
-    /// The written files could not be saved, for this reason.
-    #[error("cannot save the written files: {0}")]
-    ExportFailed(String),
 }

@@ -1,13 +1,12 @@
-//! Ends second spares before this host runs short of memory, CPU or disk space.
+//! Makes the fourth members of matches leave before this host runs short of memory, CPU or disk space.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use understudy_core::placement::SecondSpareLimit;
-use understudy_core::replica::Replica;
+use understudy_core::placement::{Rank, SecondSpareLimit};
 
 use super::Node;
-use crate::eviction::retire_spare;
+use crate::eviction::evict_replica;
 use crate::load::Reservation;
 
 const DISK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,11 +27,11 @@ impl Node {
         let host = &self.host;
         loop {
             host.load.load_increase.notified().await;
-            // A spare that has just become a candidate stays.
+            // A member that has just moved up in the record stays.
             let mut visited_ids = Vec::new();
             while let Some(match_id) = host.load.find_excess_second_spare(&visited_ids) {
                 visited_ids.push(match_id);
-                retire_spare(host, match_id, Replica::is_second_spare).await;
+                evict_replica(host, match_id, |it| it.get_rank() == Rank::SecondSpare).await;
                 host.spares.evict_process(match_id, Reservation::is_second_spare);
                 tracing::debug!(%match_id, "second spare evicted");
             }

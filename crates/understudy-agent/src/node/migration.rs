@@ -1,38 +1,40 @@
 //! Planned moves: one replica, or all replicas of the host.
 
 use std::collections::HashSet;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
-use understudy_core::replica::Role;
-use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::ReconfigurationCause;
+use understudy_core::detector::PeerHealth;
+use understudy_core::replica::{Replica, Role};
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::replication::Departure;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
-use crate::shard::{SlotView, collect_from_replicas};
+use crate::eviction::evict_replica;
+use crate::mailbox::{SlotView, collect_from_replicas};
+use crate::membership::Membership;
 
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The time for which a migration waits for the next repair for drift or preemption to free its target. It
-/// covers the longest delay before such a repair, and the snapshot.
-const DRIFT_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// The time for which the move of a backup to a named host may delay the drain of its primary.
 const MAX_DRAIN_DELAY: Duration = Duration::from_secs(5);
 
-/// The number of replicas that leave a draining host at once. Each costs its other member one seeding,
+/// The number of replicas that leave a draining host at once. Each costs its primary one copy,
 /// and few enough of those share a link that none delays another. A move stops counting when it would
 /// delay the later ones beyond the pacing time, since it may have no target.
 const DRAIN_CONCURRENCY: usize = 6;
 
-/// The interval between the moves of a drain. Each move consumes a spare, and faster ones would
-/// restage so many matches at once that the partners delay their ticks. See journal/drain.md.
+/// The interval between the moves of a drain. Faster ones would
+/// copy so many matches at once that the partners delay their ticks. See journal/drain.md.
 const MAX_MOVE_INTERVAL: Duration = Duration::from_millis(45);
 
 /// The interval is shorter if the moves would otherwise not all start within this time, and within
@@ -77,62 +79,49 @@ async fn start_moves<F: Future<Output = ()> + Send + 'static>(
     moves.buffer_unordered(DRAIN_CONCURRENCY).count().await;
 }
 
-/// Returns once the other member is on `target_host`, and no repair is expected to move it. `query_peer`
-/// returns the host of that member, and the cause of the current epoch.
-async fn wait_until_superseded<F>(
-    target_host: Option<String>,
-    query_peer: impl Fn() -> F,
-) -> CommandError
-where
-    F: Future<Output = Option<(String, Option<ReconfigurationCause>)>>,
-{
-    let mut target_free_at = Instant::now();
-    loop {
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-        match query_peer().await.filter(|(name, _)| target_host.as_ref() == Some(name)) {
-            None => target_free_at = Instant::now(),
-            Some((_, Some(ReconfigurationCause::Drift | ReconfigurationCause::Preemption)))
-                if target_free_at.elapsed() < DRIFT_REPAIR_TIMEOUT => {}
-            Some(_) => return CommandError::MigrationSuperseded,
-        }
-    }
+/// Returns whether the host of `agent` runs and accepts replicas. A draining host is also cordoned.
+fn is_target_available(membership: &Membership, agent: AgentId) -> bool {
+    membership.get_health(agent) != PeerHealth::Failed
+        && membership.find_host(agent).is_some_and(|host| !host.is_cordoned && host.fault.is_none())
 }
 
 impl Node {
     /// Moves the member of the match away from this host, and returns when it has left. A primary hands
-    /// over to its backup. The new backup goes to `target_host`, if that is given.
+    /// over first. `target_host` then takes the index of the member in the record; if it has a later member,
+    /// or no other host is suitable, the member on this host takes a later index instead of leaving.
     pub async fn migrate_replica(
         &self,
         id: MatchId,
         target_host: Option<String>,
     ) -> Result<(), CommandError> {
-        let (host, target) = (self.host.clone(), target_host.clone());
-        // A failover can put the other member on the target, and the request would then block others.
-        let withdrawal = wait_until_superseded(target, move || {
-            let host = host.clone();
-            async move {
-                let peer = host.get_mailbox(id).visit_replicas(Some(id), |slots| {
-                    let mut peers = slots.filter_map(|slot| {
-                        let cause = slot.replica.get_record().map(|record| record.cause);
-                        Some((slot.replica.get_peer()?.host.name.clone(), cause))
-                    });
-                    peers.next()
-                });
-                peer.await
-            }
-        });
-        self.migrate_until(id, target_host, withdrawal).await
+        self.depart_until(id, Departure::Migration(target_host), pending()).await
     }
 
-    /// Returns once the backup of the match `id` on this host has had its primary on a draining host for
-    /// `MAX_DRAIN_DELAY`. A backup that asks to leave goes first, and its named target may never have room.
+    /// Migrates to `target`, unless that fails, or stops accepting replicas meanwhile.
+    pub(super) async fn migrate_to_host(
+        &self,
+        id: MatchId,
+        target: HostIdentity,
+    ) -> Result<(), CommandError> {
+        let (host, agent) = (self.host.clone(), target.agent);
+        let withdrawal = async move {
+            while is_target_available(&host.membership, agent) {
+                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            }
+            CommandError::MigrationTargetFailed
+        };
+        self.depart_until(id, Departure::Migration(Some(target.name)), withdrawal).await
+    }
+
+    /// Returns once the follower of the match `id` on this host has had its primary on a draining host for
+    /// `MAX_DRAIN_DELAY`. No primary hands over to a follower that leaves, and its target may never have room.
     async fn wait_for_blocked_drain(&self, id: MatchId) {
         let mut unblocked_at = Instant::now();
         while unblocked_at.elapsed() < MAX_DRAIN_DELAY {
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
             let primary_agent = self.host.get_mailbox(id).visit_replicas(Some(id), |mut slots| {
-                let slot = (&mut slots).find(|slot| slot.replica.get_role() == Role::Backup)?;
-                Some(slot.replica.get_peer()?.host.agent)
+                let slot = (&mut slots).find(|slot| slot.replica.get_role() == Role::Follower)?;
+                Some(slot.replica.get_configuration().get_primary().host.agent)
             });
             if !primary_agent.await.is_some_and(|agent| self.host.membership.is_draining(agent)) {
                 unblocked_at = Instant::now();
@@ -140,19 +129,19 @@ impl Node {
         }
     }
 
-    /// Does the same, and withdraws the request when `withdrawal` returns the reason.
-    pub(super) async fn migrate_until(
+    /// Makes the replica of the match leave, and withdraws that when `withdrawal` returns the reason.
+    async fn depart_until(
         &self,
         id: MatchId,
-        target_host: Option<String>,
+        departure: Departure,
         withdrawal: impl Future<Output = CommandError> + Send + 'static,
     ) -> Result<(), CommandError> {
-        let (mailbox, has_target) = (self.host.get_mailbox(id), target_host.is_some());
-        let (replica, removal) = mailbox
+        let (mailbox, has_target) =
+            (self.host.get_mailbox(id), departure.get_host_name().is_some());
+        let removal = mailbox
             .visit_replicas(Some(id), |slots| {
-                let mut slot = (slots.filter(|slot| slot.is_member_or_candidate()))
-                    .min_by_key(|slot| slot.replica.is_candidate())?;
-                Some((slot.replica.get_id(), slot.request_migration(target_host)))
+                let mut slot = slots.min_by_key(|slot| slot.replica.get_rank())?;
+                Some(slot.request_departure(departure))
             })
             .await
             .ok_or(CommandError::NotHosted)?;
@@ -168,8 +157,7 @@ impl Node {
                 }
             };
             let update = node.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
-                let slots = slots.filter(|slot| slot.replica.get_id() == replica);
-                slots.for_each(|mut slot| slot.update_migration())
+                slots.for_each(|mut slot| slot.update_departure())
             });
             update.await;
             result
@@ -210,7 +198,7 @@ impl Node {
             let cancelled = cancellation.clone().cancelled_owned();
             let withdrawal = cancelled.map(|()| CommandError::DrainCancelled);
             async move {
-                let result = node.migrate_until(id, None, withdrawal).await;
+                let result = node.depart_until(id, Departure::Drain, withdrawal).await;
                 if let Err(error @ CommandError::MigrationTimeout) = result {
                     tracing::warn!(match_id = %id, %error, "cannot drain a replica");
                 }
@@ -218,14 +206,12 @@ impl Node {
             }
         };
         loop {
-            let find_member = |slot: &SlotView<'_>| {
-                slot.is_member_or_candidate().then(|| slot.replica.get_descriptor().id)
-            };
-            let replicas = collect_from_replicas(&host.mailboxes, find_member).await;
-            let mut match_ids: Vec<_> = replicas.iter().flatten().copied().collect();
+            let get_match_id = |slot: &SlotView<'_>| slot.replica.get_descriptor().id;
+            let replicas = collect_from_replicas(&host.mailboxes, get_match_id).await;
+            let mut match_ids = replicas.clone();
             match_ids.retain(|id| moving_ids.lock().insert(*id));
             start_moves(match_ids, host.drain_timeout, create_move).await;
-            // The primaries have seen the drain in the heartbeats, and move their spares themselves.
+            // The primaries have seen the drain in the heartbeats, and stage their pages elsewhere.
             host.spares.remove_expired(true);
             if replicas.is_empty()
                 && host.spares.list_spares().is_empty()
@@ -242,7 +228,7 @@ impl Node {
         self.host.load.get_admission_count()
     }
 
-    /// Ends the spares of this draining host. Once it runs no match process, it refuses all replicas
+    /// Ends the learners of this draining host. Once it runs no match process, it refuses all replicas
     /// for good. Returns false, and leaves it open, if it holds a member or its admission count has changed.
     pub(crate) async fn close_host(&self, expected_admission_count: u64) -> bool {
         self.host.results.exports.set_exit_waiting(true);
@@ -261,13 +247,8 @@ impl Node {
             if replicas.iter().any(|(_, is_member_or_candidate)| *is_member_or_candidate) {
                 return false;
             }
-            for (id, _) in &replicas {
-                let mailbox = host.get_mailbox(*id);
-                let visit = mailbox.visit_replicas(Some(*id), |slots| {
-                    slots.for_each(|slot| slot.replica.yield_process())
-                });
-                visit.await;
-            }
+            let is_learner = |replica: &Replica| replica.get_role() == Role::Learner;
+            join_all(replicas.iter().map(|(id, _)| evict_replica(host, *id, is_learner))).await;
             host.spares.remove_expired(true);
             // An incoming transfer holds a reservation.
             if replicas.is_empty() && host.load.try_close(expected_admission_count) {
@@ -282,20 +263,6 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_migration_waits_for_its_target_after_a_repair_that_the_program_has_caused() {
-        for (cause, expected) in [
-            (ReconfigurationCause::Drift, DRIFT_REPAIR_TIMEOUT),
-            (ReconfigurationCause::Preemption, DRIFT_REPAIR_TIMEOUT),
-            (ReconfigurationCause::BackupLost, DRAIN_POLL_INTERVAL),
-        ] {
-            let started_at = Instant::now();
-            let query_peer = || std::future::ready(Some(("target".into(), Some(cause))));
-            wait_until_superseded(Some("target".into()), query_peer).await;
-            assert_eq!(started_at.elapsed(), expected, "{cause:?}");
-        }
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_drain_spaces_its_moves_within_a_bounded_time() {

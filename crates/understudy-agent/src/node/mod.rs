@@ -5,15 +5,18 @@ mod data_loss;
 mod drain_report;
 mod errors;
 mod eviction;
+mod live_files;
 mod migration;
 mod rebalancer;
 mod results;
 mod start_timeout;
 mod startup;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use understudy_core::detector::PeerHealth;
 use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
 use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
@@ -24,13 +27,14 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::token::generate_random_bytes;
 
 pub use self::errors::{CommandError, StartError};
+pub(crate) use self::live_files::{ExportReport, ExportRequest};
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
+use crate::mailbox::{Command, SlotView, collect_from_replicas};
 use crate::membership::Membership;
-use crate::shard::{Command, SlotView, collect_from_replicas};
 use crate::spare_pool::HostedProcess;
-use crate::status_publisher::write_first_status;
+use crate::status_publisher::{announce_status, write_first_status};
 
 /// The time in which a request that found this host removed has finished recording losses.
 const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
@@ -47,12 +51,21 @@ const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub enum ReplicaRole {
     /// The member that sends to the players.
     Primary,
-    /// The other member.
+    /// The first follower in the record.
     Backup,
-    /// A seeded replica that is not a member yet.
+    /// The third or fourth member.
+    FurtherFollower,
+    /// A learner: a replica that gets the log, and is no member.
     Candidate,
     /// A process that only holds pages.
     Spare,
+}
+
+impl ReplicaRole {
+    /// Returns whether the record of the match names a replica in this role.
+    pub fn is_member(self) -> bool {
+        matches!(self, Self::Primary | Self::Backup | Self::FurtherFollower)
+    }
 }
 
 /// One match process on this host.
@@ -66,12 +79,16 @@ pub struct ReplicaSummary {
     pub role: ReplicaRole,
     /// The latest epoch that it knows.
     pub epoch: Epoch,
-    /// Whether it is a member that has not decided to replace the other.
+    /// Whether it is a primary that can release output, or a follower that does not suspect its primary.
     pub is_protected: bool,
     /// Whether it is a member whose record the arbiter has lost, so that its match cannot fail over.
     pub is_record_lost: bool,
-    /// Whether it is a primary with a staged spare.
+    /// Whether it is a primary with a third member or staged pages.
     pub is_staged: bool,
+    /// For a primary, the hosts of the members.
+    pub member_hosts: Vec<String>,
+    /// The number of members that the match aims for.
+    pub copy_count: usize,
     /// Whether it is the primary of a match whose start has not completed.
     pub is_starting: bool,
     /// The latest step that it has run.
@@ -93,19 +110,24 @@ pub struct Node {
 fn summarize_slot(slot: &SlotView<'_>) -> ReplicaSummary {
     let replica = &slot.replica;
     let status = (replica.get_role() == Role::Primary).then(|| replica.get_status());
+    let (members, copy_count) = (replica.list_members(), replica.get_descriptor().get_copy_count());
     ReplicaSummary {
         id: replica.get_descriptor().id,
         name: replica.get_descriptor().name.clone(),
         role: match replica.get_role() {
             Role::Primary => ReplicaRole::Primary,
-            Role::Backup => ReplicaRole::Backup,
-            Role::Spare if replica.is_candidate() => ReplicaRole::Candidate,
-            Role::Spare => ReplicaRole::Spare,
+            Role::Follower if members.get(1).is_some_and(|it| it.replica == replica.get_id()) => {
+                ReplicaRole::Backup
+            }
+            Role::Follower => ReplicaRole::FurtherFollower,
+            Role::Learner => ReplicaRole::Candidate,
         },
         epoch: replica.get_epoch(),
         is_protected: replica.is_protected(),
-        is_record_lost: replica.is_record_lost() && replica.get_role() != Role::Spare,
-        is_staged: status.as_ref().is_some_and(|status| status.spare_host.is_some()),
+        is_record_lost: replica.is_record_lost() && replica.get_role() != Role::Learner,
+        is_staged: status.as_ref().is_some_and(|it| members.len() > 2 || it.spare_host.is_some()),
+        member_hosts: status.iter().flat_map(|_| members).map(|it| it.host.name.clone()).collect(),
+        copy_count,
         is_starting: slot.is_starting,
         step: replica.get_executed_step(),
         player_count: replica.get_player_count(),
@@ -120,8 +142,13 @@ impl Node {
         &self.host.membership
     }
 
+    /// Returns the number of members that a new match on this host aims for by default.
+    pub fn get_default_copy_count(&self) -> usize {
+        self.host.member_limit.get_configured_count()
+    }
+
     /// Starts a match with this host as its primary. Returns once the program listens and the match is
-    /// protected, and has a spare if a host has room for one. The start continues if the caller stops waiting.
+    /// protected, and has all copies that a host has room for. The start continues if the caller stops waiting.
     /// It fails if a match with the name is removed after `name_generation`.
     pub async fn start_match(
         &self,
@@ -230,11 +257,15 @@ impl Node {
         if record.end.is_none() || !record.descriptor.destinations.is_empty() {
             let _ = write_first_status(&host.arbiter, &record.descriptor.name, &status).await;
         }
+        // The publisher repeats this too.
+        let (store, name, first_status) =
+            (host.store.clone(), record.descriptor.name.clone(), status.clone());
+        tokio::spawn(async move { announce_status(&store, &name, &first_status).await });
         Ok((record, status))
     }
 
     /// The matches of a host that has lost its liveness record or its registration may be stopped,
-    /// removed or recorded as lost, and must not play on when it returns. A primary tells its backup.
+    /// removed or recorded as lost, and must not play on when it returns. A primary tells its followers.
     async fn verify_records_after_removal(self) {
         loop {
             self.host.membership.wait_for_lost_registration().await;
@@ -258,24 +289,29 @@ impl Node {
         }
     }
 
-    /// A member without a process waits for the other member, which cannot answer if its host has been
-    /// removed, or has a new agent at another address.
-    async fn watch_peers_of_failed_members(self) {
-        let find_peer = |SlotView { replica, .. }: &SlotView<'_>| {
-            let peer = replica.get_peer().filter(|_| replica.has_process_failed())?;
-            Some((replica.get_descriptor().id, peer.host.clone()))
+    /// A member that cannot play waits for the other members. One whose host has been removed, or has a
+    /// new agent at another address, cannot answer that it is gone.
+    async fn watch_peers_of_paused_members(self) {
+        let list_peer_hosts = |SlotView { replica, .. }: &SlotView<'_>| {
+            let is_paused = !replica.is_protected() || !replica.has_process();
+            let members = replica.list_members().iter().filter(|_| is_paused);
+            Vec::from_iter(members.map(|member| member.host.clone()))
         };
         let arbiter = self.host.arbiter.create_advisory_client();
         loop {
             tokio::time::sleep(PEER_CHECK_INTERVAL).await;
-            let peers = collect_from_replicas(&self.host.mailboxes, find_peer).await;
-            for (id, peer @ HostIdentity { agent, .. }) in peers.into_iter().flatten() {
-                if arbiter.is_agent_replaced(&peer).await.unwrap_or(false) {
-                    let visit = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
-                        let failed_slots = slots.filter(|slot| slot.replica.has_process_failed());
-                        failed_slots.for_each(|slot| slot.replica.record_agent_removal(agent))
-                    });
-                    visit.await;
+            let hosts = collect_from_replicas(&self.host.mailboxes, list_peer_hosts).await;
+            let failed_hosts: HashSet<_> = (hosts.into_iter().flatten())
+                .filter(|host| self.host.membership.get_health(host.agent) != PeerHealth::Alive)
+                .collect();
+            for host @ HostIdentity { agent, .. } in failed_hosts {
+                if arbiter.is_agent_replaced(&host).await.unwrap_or(false) {
+                    for mailbox in self.host.mailboxes.iter() {
+                        let visit = mailbox.visit_replicas(None, move |slots| {
+                            slots.for_each(|slot| slot.replica.record_agent_removal(agent))
+                        });
+                        visit.await;
+                    }
                 }
             }
         }
@@ -297,6 +333,8 @@ impl Node {
             is_protected: false,
             is_record_lost: false,
             is_staged: false,
+            member_hosts: Vec::new(),
+            copy_count: 0,
             is_starting: false,
             step: Step(0),
             player_count: 0,

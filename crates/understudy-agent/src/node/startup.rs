@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use understudy_arbiter::{Arbiter, ArbiterConfig};
 use understudy_core::placement::CpuMeter;
 use understudy_core::replica::ReplayPermits;
+use understudy_matchmaking::MatchStore;
 use understudy_network::link::{LinkListener, LinkPool, TlsIdentity};
 use understudy_network::udp::{bind_peer_sockets, bind_steered_sockets};
 use understudy_operator::AgentConfig;
@@ -23,7 +24,6 @@ use understudy_supervisor::{
 };
 
 use super::Node;
-use crate::api::ApiState;
 use crate::claim_collector::ClaimCollector;
 use crate::cpu_monitor::{ShardDropCounters, run_cpu_monitor};
 use crate::disk::monitor_directory;
@@ -31,15 +31,19 @@ use crate::heap::run_heap_trimming;
 use crate::host::Host;
 use crate::load::LoadTracker;
 use crate::locator::{MAX_QUEUED_REQUEST_COUNT, run_locator};
+use crate::mailbox::Mailbox;
+use crate::member_limit::MemberLimit;
 use crate::membership::host_check::{HostChecker, run_test_program};
 use crate::membership::{FaultSource, Membership, MembershipConfig};
 use crate::metrics::Metrics;
 use crate::results::LocalResults;
-use crate::retention::run_pool_expiry;
-use crate::retention::run_retention;
-use crate::shard::{BacklogTracker, Mailbox, ShardResources, spawn_shard};
+use crate::shard::{BacklogTracker, ShardResources, spawn_shard};
 use crate::spare_pool::SparePool;
-use crate::transfer::{TransferScheduler, accept_links, run_tree_completion};
+use crate::transfer::{accept_links, run_image_eviction, run_tree_completion};
+use crate::transfer_state::images::Images;
+use crate::transfer_state::scheduler::TransferScheduler;
+
+const POOL_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 const HASH_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -51,6 +55,7 @@ fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
     let state_entries = std::fs::read_dir(&config.state_directory).into_iter().flatten().flatten();
     paths.extend(state_entries.map(|entry| entry.path()));
     paths.extend_from_slice(&config.hidden_paths);
+    paths.extend(understudy_images::find_docker_config());
     if let ArbiterConfig::Etcd { tls: Some(tls), .. } = &config.arbiter {
         paths.push(tls.key_path.clone());
     }
@@ -108,6 +113,7 @@ impl Node {
             )
             .with_context(describe_directory)?,
         );
+        let images = Images::open_store(config, list_hidden_paths(config), &content_cache)?;
         let system_files = tokio::task::spawn_blocking({
             let config = config.clone();
             move || hash_system_files(&config)
@@ -148,17 +154,20 @@ impl Node {
         let mailboxes: Arc<[Mailbox]> = mailboxes.into();
         let links = LinkPool::new(&tls, identity.agent);
         let listener = LinkListener::new(peer_sockets.link_listener, &tls, identity.agent)?;
+        let notified_mailboxes = mailboxes.clone();
+        let notify_shards =
+            move || notified_mailboxes.iter().for_each(Mailbox::notify_health_change);
         let membership_config = MembershipConfig {
             record,
             cluster_key: cluster_key.clone(),
             heartbeat_socket: peer_sockets.heartbeat_socket,
             link_pool: links.clone(),
             failure_timeout: limits.get_failure_timeout(),
+            handle_overdue_change: Box::new(notify_shards.clone()),
         };
-        let notified_mailboxes = mailboxes.clone();
         let membership =
             Membership::join_cluster(membership_config, arbiter.clone(), move |_, _| {
-                notified_mailboxes.iter().for_each(Mailbox::notify_health_change);
+                notify_shards()
             })
             .await?;
 
@@ -176,8 +185,10 @@ impl Node {
             drain_timeout: config.limits.get_drain_timeout(),
             runtime: tokio::runtime::Handle::current(),
             arbiter: arbiter.clone(),
+            store: MatchStore::new(&arbiter),
             claims: ClaimCollector::start_collector(),
             checker: HostChecker::new(state_directory.clone(), membership.clone()),
+            member_limit: MemberLimit::new(limits.allows_second_spares(), &membership.list_hosts()),
             membership,
             metrics,
             links,
@@ -185,6 +196,7 @@ impl Node {
             launcher,
             content_cache,
             system_files,
+            images,
             tree_copies: Default::default(),
             content_acquisitions: Default::default(),
             results,
@@ -223,8 +235,13 @@ impl Node {
         tokio::spawn(run_cpu_monitor(host.clone(), drop_counters));
         tokio::spawn(arbiter.monitor_shards());
         tokio::spawn(accept_links(host.clone(), listener));
+        tokio::spawn(run_image_eviction(host.clone()));
         tokio::spawn(run_pool_expiry(host.clone()));
         tokio::spawn(run_tree_completion(host.clone()));
+        tokio::spawn({
+            let host = host.clone();
+            async move { host.member_limit.run_updates(&host.membership).await }
+        });
         tokio::spawn(run_heap_trimming());
         let membership = host.membership.clone();
         tokio::spawn(monitor_directory(state_directory.clone(), move |reason| {
@@ -238,12 +255,19 @@ impl Node {
         tokio::spawn(node.clone().monitor_disk_space());
         tokio::spawn(node.clone().verify_records_after_removal());
         tokio::spawn(node.clone().recover_from_data_losses());
-        tokio::spawn(node.clone().watch_peers_of_failed_members());
+        tokio::spawn(node.clone().watch_peers_of_paused_members());
         Ok(node)
     }
 
-    /// Starts to remove what has been unused for `retention`.
-    pub(crate) fn start_retention(&self, api: Arc<ApiState>, retention: Duration) {
-        tokio::spawn(run_retention(self.host.clone(), api, retention));
+    pub(crate) fn get_host(&self) -> &Arc<Host> {
+        &self.host
+    }
+}
+
+/// Ends the pooled processes whose pages no member uses any more.
+async fn run_pool_expiry(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(POOL_EXPIRY_INTERVAL).await;
+        host.spares.remove_expired(host.is_draining());
     }
 }

@@ -21,12 +21,13 @@ use tokio::sync::{Notify, Semaphore};
 use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::validate_name;
 use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::MatchRecord;
 use understudy_results::{MatchCopy, Store, Stream};
 use understudy_supervisor::Progress;
 
 pub(crate) use self::archive_sink::ArchiveSink;
 pub(crate) use self::final_files::{FinalExports, Frames};
-pub(crate) use self::live_files::{export_copied_files, export_live_files};
+pub(crate) use self::live_files::{ArchiveOutput, export_copied_files, export_through_memory};
 use crate::disk::{FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress};
 
 /// The bound on the threads that write results. A further operation waits, and fails after its timeout.
@@ -55,6 +56,8 @@ pub(crate) struct LocalResults {
     request_notification: Notify,
     /// The matches whose results the reconciler has not found whole since the latest request.
     pub unsettled_ids: Mutex<HashSet<MatchId>>,
+    /// The end records of former members, until their copies have them. The arbiter may lose them at any time.
+    pub unwritten_ends: Mutex<HashMap<MatchId, MatchRecord>>,
 }
 
 impl LocalResults {
@@ -67,6 +70,7 @@ impl LocalResults {
             requested_ids: Mutex::default(),
             request_notification: Notify::new(),
             unsettled_ids: Mutex::default(),
+            unwritten_ends: Mutex::default(),
         };
         for copy in results.store.list_copies() {
             results.request_reconciliation(copy.get_id());

@@ -9,7 +9,6 @@ use understudy_supervisor::SnapshotPort;
 use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
 use super::final_files::FINAL_STEP_TIMEOUT;
-use super::live_files::export_through_memory;
 use super::*;
 use crate::disk::DiskTimeout;
 
@@ -25,6 +24,15 @@ fn create_runner(script: &str) -> LocalRunner {
     let mut program = ProgramSpec::new("/bin/sh", vec!["-c".into(), script.into()]);
     program.hang_timeout_seconds = 3_600;
     LocalRunner::new(program, RunnerOptions::default()).unwrap()
+}
+
+async fn export_live_files(
+    copy: Arc<MatchCopy>,
+    port: SnapshotPort,
+    max_bytes: u64,
+) -> anyhow::Result<()> {
+    let (mut output, hold) = (ArchiveOutput::new(Some(copy)), std::future::ready(Ok(((), ()))));
+    export_through_memory(&mut output, &port, max_bytes, hold).await.map(drop)
 }
 
 fn run_script(script: &str) -> (LocalRunner, SnapshotPort) {
@@ -125,7 +133,8 @@ async fn a_hung_disk_fails_a_live_export_and_does_not_delay_the_match() {
         reader
     });
     let file = File::from(std::os::fd::OwnedFd::from(writer));
-    let error = export_through_memory(file, port, 4 << 20).await.unwrap_err();
+    let (mut output, hold) = (ArchiveOutput::from_file(file), std::future::ready(Ok(((), ()))));
+    let error = export_through_memory(&mut output, &port, 4 << 20, hold).await.unwrap_err();
     assert!(error.is::<DiskTimeout>(), "{error}");
     timeout(TIMEOUT, request).await.unwrap().unwrap();
 }

@@ -2,47 +2,21 @@
 
 use std::sync::Arc;
 
-use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_arbiter::CreationCondition;
-use understudy_core::replica::{Action, ReplicaEvent, TransferProgress, TransferRequest};
-use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
+use understudy_core::replica::{Action, ReplicaEvent};
+use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
 use super::arbitration::KnownRecord;
-use super::mailbox::Command;
-use super::slot::{Slot, TransferTask};
+use super::slot::Slot;
 use crate::host::Host;
 use crate::match_files::MatchFiles;
 use crate::metrics::DriftKind;
+use crate::return_path::ReturnPath;
+use crate::sdk_mirror::SdkMirror;
 use crate::status_publisher::StatusPublisher;
-use crate::transfer::{self, SnapshotOrder, Source};
-
-/// The way back to one replica.
-#[derive(Clone)]
-struct ReturnPath {
-    host: Arc<Host>,
-    match_id: MatchId,
-    replica: ReplicaId,
-}
-
-impl ReturnPath {
-    async fn send_event(&self, event: ReplicaEvent) {
-        self.host
-            .get_mailbox(self.match_id)
-            .send_command(Command::Event(self.replica, event))
-            .await;
-    }
-
-    /// Runs `operation` as a task, and gives its result to the replica.
-    fn spawn_operation(
-        self,
-        operation: impl Future<Output = ReplicaEvent> + Send + 'static,
-    ) -> JoinHandle<()> {
-        self.host.runtime.clone().spawn(async move { self.send_event(operation.await).await })
-    }
-}
+use crate::transfer::{self, SnapshotOrder};
 
 impl Slot {
     pub(super) fn perform_action(&mut self, host: &Arc<Host>, action: Action) {
@@ -50,8 +24,7 @@ impl Slot {
         let (match_id, name, epoch) =
             (descriptor.id, descriptor.name.clone(), self.replica.get_epoch());
         let host = host.clone();
-        let return_path =
-            ReturnPath { host: host.clone(), match_id, replica: self.replica.get_id() };
+        let return_path = ReturnPath::new(&host, &self.replica);
         match action {
             Action::ReadRecord => {
                 let known = KnownRecord::from(&*self.replica);
@@ -63,15 +36,8 @@ impl Slot {
                     host.restore_match_record(&known, shard_revision, &record).await
                 });
             }
-            Action::ProbeWrite { max_age } => {
-                let (shard_index, revision) =
-                    (descriptor.arbiter_shard, self.replica.get_known_revision());
-                return_path.spawn_operation(async move {
-                    host.probe_write(shard_index, revision, max_age).await
-                });
-            }
-            Action::SwapRecord { expected, record } => {
-                let start_reply = self.start_reply.as_mut().filter(|_| epoch == Epoch(0));
+            Action::SwapRecord { expected, record, is_urgent } => {
+                let start_reply = self.start_reply.as_mut().filter(|_| expected == Revision(0));
                 let condition = start_reply.map(|reply| CreationCondition {
                     generation: reply.name_generation,
                     shard_revision: *reply.shard_revision.get_or_insert_with(|| {
@@ -79,15 +45,23 @@ impl Slot {
                     }),
                 });
                 let known = KnownRecord::from(&*self.replica);
-                return_path.host.clone().claims.send_claim(async move {
-                    let event = match condition {
+                let claim_host = host.clone();
+                let claim = async move {
+                    match condition {
                         Some(condition) => {
-                            host.create_match_record(&known, condition, &record).await
+                            claim_host.create_match_record(&known, condition, &record).await
                         }
-                        None => host.swap_match_record(&known, expected, &record).await,
-                    };
-                    return_path.send_event(event).await
-                });
+                        None => {
+                            claim_host.swap_match_record(&known, expected, &record, is_urgent).await
+                        }
+                    }
+                };
+                match is_urgent {
+                    true => host
+                        .claims
+                        .send_claim(async move { return_path.send_event(claim.await).await }),
+                    false => drop(return_path.spawn_operation(claim)),
+                }
             }
             Action::ResolveFile { program, request } => {
                 let files = self.files.get_or_insert_with(|| MatchFiles::new(&self.replica).into());
@@ -114,16 +88,9 @@ impl Slot {
                     }
                 });
             }
-            Action::StartTransfer(request) => {
-                self.transfer = self.start_transfer(return_path, *request)
-            }
-            Action::SendSnapshot { replica, step, state, prerequisites } => {
-                let transfer =
-                    self.transfer.as_mut().filter(|transfer| transfer.replica == replica);
-                if let Some(order) = transfer.and_then(|transfer| transfer.order.take()) {
-                    // A task that has ended has reported its failure.
-                    let _ = order.send(SnapshotOrder { step, state, prerequisites });
-                }
+            Action::StartTransfer(request) => self.start_transfer(return_path, *request),
+            Action::SendSnapshot { id, step, state, prerequisites } => {
+                self.order_snapshot(id, SnapshotOrder { step, state, prerequisites })
             }
             Action::CancelTransfer => self.transfer = None,
             Action::DropPages(target) => {
@@ -141,7 +108,7 @@ impl Slot {
                 self.export = Some(AbortOnDropHandle::new(host.runtime.spawn(export)));
             }
             Action::ReportReconfiguration(report) => {
-                tracing::info!(name, ?report, "output resumed");
+                tracing::info!(name, ?report, "the match was reconfigured");
                 host.metrics.record_reconfiguration(&report);
                 if report.cause == ReconfigurationCause::Drift && report.drift_step.is_some() {
                     tracing::error!(
@@ -153,44 +120,24 @@ impl Slot {
                 }
                 self.publish_status(&host, Some(report));
             }
+            Action::ReportTakeover(cause) => {
+                tracing::info!(name, %epoch, trigger = <&str>::from(cause), "took over");
+                host.metrics.record_takeover(cause);
+            }
+            Action::ReportSlowness => host.membership.record_slow_primary(),
+            Action::ReportUndecidedVote => {
+                tracing::error!(name, "a drift vote had no majority; the state may be damaged");
+                host.metrics.record_undecided_vote();
+            }
             Action::SendPlayerReport(agent, report) => {
                 host.membership.send_player_report(agent, report)
             }
-            Action::PublishStatus => self.publish_status(&host, None),
+            Action::PublishStatus => {
+                // A new task reads the lifecycle, which the arbiter may have lost with the status.
+                self.sdk_mirror = SdkMirror::default();
+                self.publish_status(&host, None)
+            }
         }
-    }
-
-    fn start_transfer(
-        &self,
-        return_path: ReturnPath,
-        request: TransferRequest,
-    ) -> Option<TransferTask> {
-        let source = Arc::new(Source {
-            host: return_path.host.clone(),
-            descriptor: self.replica.get_descriptor().clone(),
-            epoch: self.replica.get_epoch(),
-            snapshots: self.get_snapshot_port()?,
-            memory_limit_bytes: self.replica.get_program().memory_limit_bytes,
-        });
-        let (order, order_receiver) = oneshot::channel();
-        let (replica, progress_path) = (request.replica, return_path.clone());
-        let task = return_path.spawn_operation(async move {
-            let report_progress = async move |progress| {
-                progress_path.send_event(ReplicaEvent::Transfer(replica, progress)).await
-            };
-            let result = transfer::send_transfer(&source, &request, order_receiver, report_progress).await;
-            let progress = match result.map_err(anyhow::Error::downcast) {
-                Ok(byte_count) => TransferProgress::Delivered { byte_count },
-                Err(Ok(refusal)) => TransferProgress::Refused(refusal),
-                Err(Err(error)) => {
-                    let (name, target) = (&source.descriptor.name, request.target.name);
-                    tracing::warn!(name, target, kind = ?request.kind, "transfer failed: {error:#}");
-                    TransferProgress::Failed
-                }
-            };
-            ReplicaEvent::Transfer(replica, progress)
-        });
-        Some(TransferTask { replica, order: Some(order), _task: AbortOnDropHandle::new(task) })
     }
 
     fn publish_status(&mut self, host: &Arc<Host>, report: Option<ReconfigurationReport>) {

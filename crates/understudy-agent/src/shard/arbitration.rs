@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use understudy_arbiter::{ArbiterError, CreationCondition, Versioned};
+use understudy_arbiter::{ArbiterError, CreationCondition, RecordEvidence, Versioned};
 use understudy_core::replica::{ArbiterReply, Replica, ReplicaEvent};
-use understudy_protocol::ids::{Epoch, Revision};
+use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{MatchDescriptor, MatchRecord};
 
 use crate::host::Host;
@@ -14,14 +14,14 @@ const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a replica knows of its record when it sends a request.
 pub(super) struct KnownRecord {
     descriptor: MatchDescriptor,
-    epoch: Epoch,
+    /// It is 0 until the first record is known to be stored.
     revision: Revision,
 }
 
 impl From<&Replica> for KnownRecord {
     fn from(replica: &Replica) -> Self {
         let descriptor = replica.get_descriptor().clone();
-        Self { descriptor, epoch: replica.get_epoch(), revision: replica.get_known_revision() }
+        Self { descriptor, revision: replica.get_known_revision() }
     }
 }
 
@@ -37,18 +37,6 @@ impl Host {
         let MatchDescriptor { name, arbiter_shard, .. } = &known.descriptor;
         self.convert_result(known, self.arbiter.get_record_from_shard(*arbiter_shard, name).await)
             .await
-    }
-
-    /// Tests that the arbiter can store a claim on the record with `known_revision`.
-    pub(super) async fn probe_write(
-        &self,
-        shard_index: u8,
-        known_revision: Revision,
-        max_age: Duration,
-    ) -> ReplicaEvent {
-        let is_stored = self.arbiter.probe_write(shard_index, max_age).await
-            && (known_revision == Revision(0) || self.arbiter.is_current_revision(known_revision));
-        ReplicaEvent::WriteProbed { is_stored }
     }
 
     /// Stores the first `record` of a match, unless its name is taken or `condition` fails.
@@ -68,12 +56,14 @@ impl Host {
         }
     }
 
-    /// Stores `record` if the stored record of its match has the revision `expected`.
+    /// Stores `record` if the stored record of its match has the revision `expected`. A claim that
+    /// `is_urgent` waits for no other.
     pub(super) async fn swap_match_record(
         &self,
         known: &KnownRecord,
         expected: Revision,
         record: &MatchRecord,
+        is_urgent: bool,
     ) -> ReplicaEvent {
         let MatchDescriptor { id, name, .. } = &record.descriptor;
         if record.end.is_some() {
@@ -81,8 +71,11 @@ impl Host {
             let _ =
                 tokio::time::timeout(FINAL_WRITE_TIMEOUT, self.results.wait_for_disk(*id)).await;
         }
-        self.convert_result(known, self.arbiter.compare_and_swap(name, expected, record).await)
-            .await
+        let result = match is_urgent {
+            true => self.arbiter.compare_and_swap(name, expected, record).await,
+            false => self.arbiter.swap_in_background(name, expected, record).await,
+        };
+        self.convert_result(known, result).await
     }
 
     /// Stores `record` again, unless the arbiter has lost data after `shard_revision`.
@@ -105,20 +98,19 @@ impl Host {
         known: &KnownRecord,
         result: Result<Option<Versioned<MatchRecord>>, ArbiterError>,
     ) -> ReplicaEvent {
-        let KnownRecord { descriptor, epoch, revision } = known;
+        let KnownRecord { descriptor, revision } = known;
+        let create_found = |it: Versioned<_>| ArbiterReply::Found(Box::new(it.value), it.revision);
         let reply = async {
             let stored = result?;
-            if *epoch > Epoch(0)
-                && stored.as_ref().is_none_or(|stored| stored.value.descriptor.id != descriptor.id)
-                && !self.arbiter.is_match_removed(descriptor, *revision).await?
-            {
-                return Ok(ArbiterReply::RecordLost(
-                    self.arbiter.get_shard_revision(descriptor.arbiter_shard),
-                ));
+            let is_own = stored.as_ref().is_some_and(|it| it.value.descriptor.id == descriptor.id);
+            if *revision == Revision(0) && !is_own {
+                return Ok(stored.map_or(ArbiterReply::Missing, create_found));
             }
-            Ok(stored.map_or(ArbiterReply::Missing, |it| {
-                ArbiterReply::Found(Box::new(it.value), it.revision)
-            }))
+            Ok(match self.arbiter.evaluate_match_record(descriptor, *revision, stored).await? {
+                RecordEvidence::Found(stored) => create_found(*stored),
+                RecordEvidence::Removed => ArbiterReply::Missing,
+                RecordEvidence::Lost(content) => ArbiterReply::RecordLost(content),
+            })
         };
         ReplicaEvent::ArbiterReply(reply.await.unwrap_or_else(|error: ArbiterError| {
             tracing::warn!(name = descriptor.name, %error, "arbiter request failed");

@@ -2,8 +2,7 @@
 
 use parking_lot::Mutex;
 use understudy_core::session::BacklogBudget;
-
-use super::table::ReplicaTable;
+use understudy_protocol::backlog::BacklogLimits;
 
 pub(crate) struct BacklogTracker {
     budget: BacklogBudget,
@@ -19,14 +18,15 @@ impl BacklogTracker {
         }
     }
 
-    /// Records the backlogs in the `table` of a shard, and gives its replicas the limits of the host.
-    pub(super) fn update_limits(&self, shard_index: usize, table: &mut ReplicaTable) {
+    /// Records the `backlogs` of the replicas of a shard, and returns the limits of the host.
+    pub(super) fn update_limits(
+        &self,
+        shard_index: usize,
+        backlogs: impl Iterator<Item = u64>,
+    ) -> Option<BacklogLimits> {
         let mut backlogs_by_shard = self.backlogs_by_shard.lock();
-        let backlogs = &mut backlogs_by_shard[shard_index];
-        backlogs.clear();
-        backlogs.extend(table.iterate_slots().map(|slot| slot.replica.get_update_backlog_bytes()));
-        let limits = self.budget.compute_limits(backlogs_by_shard.iter().flatten().copied());
-        drop(backlogs_by_shard);
-        table.iterate_slots().for_each(|slot| slot.replica.set_backlog_limits(limits));
+        backlogs_by_shard[shard_index].clear();
+        backlogs_by_shard[shard_index].extend(backlogs);
+        self.budget.compute_limits(backlogs_by_shard.iter().flatten().copied())
     }
 }

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use understudy_core::detector::PeerHealth;
@@ -12,10 +11,11 @@ use understudy_core::replica::{Action, ArtifactKind, Environment};
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::{AgentId, MatchId, ReplicaId};
-use understudy_protocol::peer::{HostTag, PeerMessage};
+use understudy_protocol::peer::HostTag;
 use understudy_protocol::player::bundle::Bundler;
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
+use understudy_protocol::replication::{CpuPressure, Message};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_supervisor::StepChannel;
@@ -52,23 +52,30 @@ impl Outbox {
 /// The verdicts of the detector and the drain states that this shard has asked for lately. It keeps
 /// the per-packet path away from the lock that the heartbeat thread needs.
 #[derive(Default)]
-pub(super) struct HostStateCache(RefCell<HashMap<AgentId, HostState>>);
+pub(super) struct HostStateCache {
+    states: RefCell<HashMap<AgentId, HostState>>,
+    /// The pressure on the local host.
+    pub cpu_pressure: CpuPressure,
+    pub has_lossy_link: bool,
+}
 
 #[derive(Clone, Copy)]
 struct HostState {
     health: PeerHealth,
+    is_overdue: bool,
     is_draining: bool,
     lost_shard_mask: u16,
 }
 
 impl HostStateCache {
     pub fn clear_states(&mut self) {
-        self.0.get_mut().clear();
+        self.states.get_mut().clear();
     }
 
     fn get_state(&self, membership: &Membership, agent: AgentId) -> HostState {
-        *self.0.borrow_mut().entry(agent).or_insert_with(|| HostState {
+        *self.states.borrow_mut().entry(agent).or_insert_with(|| HostState {
             health: membership.get_health(agent),
+            is_overdue: membership.is_overdue(agent),
             is_draining: membership.is_draining(agent),
             lost_shard_mask: membership.get_lost_shard_mask(agent),
         })
@@ -109,8 +116,16 @@ impl Environment for ShardEnvironment<'_> {
         self.host_states.get_state(&self.host.membership, agent).health
     }
 
-    fn get_expected_pause(&self, agent: AgentId) -> Duration {
-        self.host.membership.get_expected_pause(agent)
+    fn is_overdue(&self, agent: AgentId) -> bool {
+        self.host_states.get_state(&self.host.membership, agent).is_overdue
+    }
+
+    fn has_lossy_link(&self) -> bool {
+        self.host_states.has_lossy_link
+    }
+
+    fn get_cpu_pressure(&self) -> CpuPressure {
+        self.host_states.cpu_pressure
     }
 
     fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
@@ -147,7 +162,7 @@ impl Environment for ShardEnvironment<'_> {
             .cloned()
     }
 
-    fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
+    fn send_message(&mut self, host: &HostIdentity, message: &Message<'_>) {
         let destination = Destination {
             agent: host.agent,
             address: host.peer_address,
@@ -166,10 +181,6 @@ impl Environment for ShardEnvironment<'_> {
     fn measure_process_bytes(&self) -> Option<u64> {
         let process_id = self.steps.as_ref()?.get_process_id();
         understudy_supervisor::read_private_bytes(process_id).ok().map(|count| count as u64)
-    }
-
-    fn read_process_cpu_time(&self) -> Option<Duration> {
-        self.steps.as_ref()?.read_cpu_time()
     }
 
     fn is_process_blocked(&self) -> bool {

@@ -4,15 +4,16 @@
 mod actions;
 mod arbitration;
 mod backlogs;
+mod copies;
+mod deadlines;
 mod deferred_packets;
 mod environment;
 mod former_routes;
-mod mailbox;
+mod peer_inbox;
 mod peer_outbox;
 mod poll_schedule;
 mod preview_socket;
 mod slot;
-mod slot_view;
 mod step_batches;
 mod table;
 mod tick_groups;
@@ -25,31 +26,24 @@ use std::time::Duration;
 
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tokio::sync::mpsc;
-use understudy_core::replica::{
-    Action, MAX_INPUT_POLL_INTERVAL, ReplicaEvent, Role, answer_for_missing_replica,
-};
-use understudy_network::datagram::{DatagramOpener, read_channel};
+use understudy_core::replica::{Action, MAX_INPUT_POLL_INTERVAL, ReplicaEvent};
+use understudy_network::datagram::DatagramOpener;
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
-use understudy_protocol::codec::SequenceDecoder;
-use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
 use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
 use understudy_protocol::time::HostTime;
 
 pub(crate) use self::backlogs::BacklogTracker;
 use self::environment::{HostStateCache, Outbox};
-pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
-use self::peer_outbox::Destination;
 use self::poll_schedule::PollSchedule;
 use self::preview_socket::PreviewSocket;
-use self::slot::BatchRole;
-use self::slot::Slot;
-pub(crate) use self::slot_view::SlotView;
+use self::slot::{Scheduling, Slot};
 use self::step_batches::StepBatches;
 use self::table::ReplicaTable;
 use self::tick_groups::TickGroups;
 use crate::clock::{PauseDetector, read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::locator::QueuedRequest;
+use crate::mailbox::Command;
 use crate::metrics::{Traffic, TrafficClass};
 
 /// Epoll keys. Every other key is the index of a slot, whose process has output.
@@ -100,8 +94,8 @@ struct Shard {
     actions: Vec<Action>,
     /// The slots that have advanced since the latest flush.
     unflushed_indexes: Vec<usize>,
-    /// The slots that the current datagram has given records.
-    appended_indexes: Vec<usize>,
+    /// The members of the next batch of steps. It is empty between datagrams and after a flush.
+    batch_indexes: Vec<usize>,
     /// For each player packet of the current batch, whether it waits for the tick of its match.
     deferral_flags: Vec<bool>,
     step_batches: StepBatches,
@@ -154,7 +148,7 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         output_buffer: Vec::new(),
         actions: Vec::new(),
         unflushed_indexes: Vec::new(),
-        appended_indexes: Vec::new(),
+        batch_indexes: Vec::new(),
         deferral_flags: Vec::new(),
         step_batches: StepBatches::default(),
         tick_groups: TickGroups::default(),
@@ -206,7 +200,7 @@ impl Shard {
                 PLAYER_SOCKET_KEY => has_player_packets = true,
                 PEER_SOCKET_KEY => self.receive_peer_datagrams()?,
                 MAILBOX_KEY => self.receive_commands(),
-                index => self.receive_outputs(index as usize),
+                index => self.receive_outputs(index as usize, event.flags),
             }
         }
         self.step_batches.finish_batches(
@@ -218,11 +212,14 @@ impl Shard {
         if self.host_states_expire_at <= now {
             self.host_states_expire_at = now + HOST_STATE_LIFETIME;
             self.host_states.clear_states();
-            self.resources.backlogs.update_limits(self.resources.index, &mut self.table);
+            self.host_states.cpu_pressure = self.host.membership.get_cpu_pressure();
+            self.host_states.has_lossy_link = self.host.membership.has_lossy_link();
+            let ShardResources { backlogs, index, .. } = &self.resources;
+            let backlog_limits = backlogs.update_limits(*index, self.table.list_backlogs());
+            self.table.set_limits(self.host.get_member_limit(), backlog_limits);
         }
         self.resources.preview_socket.receive_previews(
             now,
-            &mut self.received,
             &mut self.opener,
             &mut self.table,
             &mut self.peer_traffic,
@@ -244,12 +241,15 @@ impl Shard {
         Ok(())
     }
 
-    fn receive_outputs(&mut self, index: usize) {
+    fn receive_outputs(&mut self, index: usize, flags: EventFlags) {
         let slot = match self.step_batches.record_notification(index) {
             true => self.table.get_slot(index),
             false => self.table.schedule_index(index),
         };
         if let Some(slot) = slot {
+            if let Some(hosted) = slot.hosted.as_mut().filter(|_| flags == EventFlags::IN) {
+                hosted.process.steps.record_open_event();
+            }
             slot.poll_process(&mut self.output_buffer);
         }
     }
@@ -258,12 +258,16 @@ impl Shard {
         let get_weight = |slot: &Slot| 1 + slot.replica.get_player_count();
         let mut unflushed_weight = 0;
         self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
-        while let Some(index) = self.table.take_scheduled() {
+        while let Some((index, scheduling)) = self.table.take_scheduled() {
             let next_slot = self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
             let next_weight = next_slot.map(get_weight);
             let Some(slot) = self.table.get_slot(index) else { continue };
             slot.take_deferred_outputs(&mut self.output_buffer);
             let now = read_host_time();
+            if scheduling == Scheduling::Tentative && slot.can_postpone_advance(now) {
+                slot.apply_batch_role();
+                continue;
+            }
             slot.replica.record_clock_pause(self.pause_detector.find_latest_pause(now));
             slot.handle_deferred_packets(now);
             let deadline = slot.advance_replica(
@@ -273,11 +277,16 @@ impl Shard {
                 &mut self.actions,
                 now,
             );
+            slot.apply_batch_role();
+            if slot.can_join_tick_batch() && !self.batch_indexes.contains(&index) {
+                self.batch_indexes.push(index);
+            }
             slot.update_tick_group(now, &mut self.tick_groups, &self.outbox);
             let is_complete = slot.replica.get_completion().is_some();
             unflushed_weight += get_weight(slot);
             self.unflushed_indexes.push(index);
             self.table.set_deadline(index, deadline);
+            self.table.record_backlog(index);
             if is_complete
                 || !self.actions.is_empty()
                 || next_weight.is_none_or(|weight| unflushed_weight + weight > MAX_FLUSH_WEIGHT)
@@ -295,6 +304,12 @@ impl Shard {
         // The longest path goes first: the backup must wake and run the step too.
         self.outbox.peers.seal_datagrams();
         self.outbox.peers.sink.flush_packets();
+        if self.batch_indexes.len() > 1 {
+            self.step_batches.start_batch(read_host_time(), &self.batch_indexes, &mut self.table);
+        }
+        for index in self.batch_indexes.drain(..) {
+            self.table.get_slot(index).into_iter().for_each(Slot::apply_batch_role);
+        }
         for index in self.unflushed_indexes.drain(..) {
             if self.table.get_slot(index).is_some_and(|slot| !slot.flush_records()) {
                 self.table.set_deadline(index, Some(HostTime(0)));
@@ -305,6 +320,9 @@ impl Shard {
     }
 
     fn finish_advance(&mut self, index: usize) {
+        if self.table.get_slot(index).is_some_and(|slot| !slot.replica.has_process()) {
+            self.release_process(index);
+        }
         let Some(slot) = self.table.get_slot(index) else { return };
         slot.finish_advance(&self.host, &mut self.actions);
         let interval = slot.replica.get_input_poll_interval();
@@ -317,20 +335,22 @@ impl Shard {
             // It fails only if the descriptor was never added.
             let _ = epoll::delete(&self.epoll, hosted.process.steps.get_event_descriptor());
         }
-        if let Some(spare) = slot.release_replica(&self.host, completion) {
-            self.add_slot(spare);
-        }
+        slot.release_replica(&self.host, completion);
     }
 
     fn receive_commands(&mut self) {
         if self.host.mailboxes[self.resources.index].take_health_change() {
             self.host_states.clear_states();
+            self.resources.preview_socket.request_read();
             self.table.schedule_all();
         }
         while let Ok(command) = self.resources.commands.try_recv() {
             match command {
                 Command::AddReplica { replica, hosted, start_reply } => {
                     self.add_slot(Slot::new(&self.host, replica, *hosted, start_reply))
+                }
+                Command::LoadSnapshot(snapshot, reply) => {
+                    let _ = reply.send(self.load_snapshot(*snapshot));
                 }
                 Command::Event(replica, event) => {
                     if let Some((_, slot)) = self.table.schedule_replica(replica) {
@@ -356,8 +376,12 @@ impl Shard {
 
     fn add_slot(&mut self, slot: Slot) {
         let index = self.table.insert_slot(slot);
+        self.watch_process(index);
+    }
+
+    /// Subscribes to the outputs of the new process of the slot at `index`.
+    fn watch_process(&mut self, index: usize) {
         let Some(slot) = self.table.schedule_index(index) else { return };
-        // The process of a former member may have finished a step since its slot was removed.
         slot.poll_process(&mut self.output_buffer);
         let Some(hosted) = &slot.hosted else { return };
         let descriptor = hosted.process.steps.get_event_descriptor();
@@ -374,62 +398,6 @@ impl Shard {
         }
     }
 
-    fn receive_peer_datagrams(&mut self) -> io::Result<()> {
-        for _ in 0..MAX_BATCH_COUNT {
-            let packet_count = self.received.receive_packets(&self.resources.peer_socket)?;
-            let now = read_host_time();
-            for (source, datagram) in self.received.get_packets() {
-                self.peer_traffic.received_packets += 1;
-                self.peer_traffic.received_bytes += datagram.len() as u64;
-                let Some((channel, (agent, Some(match_id), payload))) =
-                    read_channel(datagram).zip(self.opener.open_datagram(datagram))
-                else {
-                    continue;
-                };
-                self.outbox.peers.record_datagram(agent, channel, source.local_ip);
-                self.appended_indexes.clear();
-                let messages = SequenceDecoder::<(HostTag, PeerMessage<'_>)>::new(payload);
-                // Scheduling starts to load the replicas, so that their cache misses overlap.
-                for (_, message) in messages.clone().flatten() {
-                    self.table.schedule_replica(message.receiver);
-                }
-                for (host_tag, message) in messages.flatten() {
-                    let reply = match self.table.schedule_replica(message.receiver) {
-                        Some((index, slot)) => {
-                            if matches!(&message.body, PeerBody::Append(append) if !append.fragment.is_empty())
-                                && slot.replica.get_role() == Role::Backup
-                                && slot.batch_role == BatchRole::None
-                                && !self.appended_indexes.contains(&index)
-                            {
-                                self.appended_indexes.push(index);
-                            }
-                            slot.replica.handle_message(now, message)
-                        }
-                        None if host_tag == HostTag::from_name(&self.host.identity.name) => {
-                            answer_for_missing_replica(&message)
-                        }
-                        None => None,
-                    };
-                    if let Some(reply) = reply {
-                        let host_tag = HostTag::ANSWER;
-                        let destination = Destination {
-                            agent,
-                            address: source.remote_address,
-                            host_tag,
-                            match_id,
-                        };
-                        self.outbox.peers.queue_message(destination, &reply);
-                    }
-                }
-                self.step_batches.start_batch(now, &self.appended_indexes, &mut self.table);
-            }
-            if packet_count < BATCH_PACKET_COUNT {
-                break;
-            }
-        }
-        Ok(())
-    }
-
     fn receive_player_packets(&mut self, now: HostTime) -> io::Result<()> {
         let wall_time = read_wall_time();
         let (mut total_count, mut is_drained) = (0, false);
@@ -444,7 +412,8 @@ impl Shard {
                     continue;
                 };
                 *is_deferred = (self.table.get_only_slot(match_id)).is_some_and(|slot| {
-                    !slot.is_scheduled && slot.deferred_packets.try_push(source, packet)
+                    slot.scheduling != Scheduling::Required
+                        && slot.deferred_packets.try_push(source, packet)
                 });
                 if !*is_deferred {
                     self.table.schedule_match(match_id, |slot, _| {

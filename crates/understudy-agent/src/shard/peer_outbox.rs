@@ -7,7 +7,8 @@ use understudy_network::datagram::{DatagramSealer, MAX_DATAGRAM_PAYLOAD_BYTES};
 use understudy_network::udp::get_shard_index;
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::ids::{AgentId, MatchId};
-use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
+use understudy_protocol::peer::HostTag;
+use understudy_protocol::replication::{Body, Message};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 
 /// The bound on agents that have been heard. On overflow all are forgotten and learned again.
@@ -91,12 +92,12 @@ impl<S: PacketSink> PeerOutbox<S> {
         Some(RemoteShard { agent, index: get_shard_index(match_id, shard_count) })
     }
 
-    pub fn queue_message(&mut self, destination: Destination, message: &PeerMessage<'_>) {
+    pub fn queue_message(&mut self, destination: Destination, message: &Message<'_>) {
         let mut payload = self.free_payloads.pop().unwrap_or_default();
         payload.clear();
         encode_into(&(destination.host_tag, message), &mut payload);
         let shard = self.find_shard(destination.agent, destination.match_id);
-        let is_preview = matches!(message.body, PeerBody::Preview { .. });
+        let is_preview = matches!(message.body, Body::Preview(_));
         let open_datagram = self.open_datagrams.iter_mut().rfind(|open| {
             shard.is_some()
                 && (open.shard, open.destination.address) == (shard, destination.address)
@@ -133,12 +134,13 @@ impl<S: PacketSink> PeerOutbox<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use understudy_network::datagram::DatagramOpener;
     use understudy_protocol::codec::{SequenceDecoder, encode_value};
     use understudy_protocol::ids::{Epoch, ReplicaId, Step};
-    use understudy_protocol::peer::{Append, FollowerRole, LeaseTerm, MAX_LOG_FRAGMENT_BYTES};
+    use understudy_protocol::replication::{
+        AnswerMode, Append, ClaimPriority, ClockSample, EntryPosition, Fragment, LeaseRequest,
+        MAX_FRAGMENT_BYTES, Standing,
+    };
     use understudy_protocol::time::GuestTime;
     use understudy_protocol::time::HostTime;
     use understudy_protocol::token::ClusterKey;
@@ -163,7 +165,7 @@ mod tests {
         let sealer = DatagramSealer::new(&key, AgentId(0), 0);
         let mut outbox = PeerOutbox::new(RecordingSink(Vec::new()), sealer);
         outbox.record_datagram(AgentId(1), encode_channel(1, 2), None);
-        let padding = "x".repeat(padding_bytes);
+        let padding = vec![0; padding_bytes];
         for &(agent, match_id) in messages {
             let destination = Destination {
                 agent: AgentId(agent),
@@ -171,29 +173,19 @@ mod tests {
                 host_tag: HostTag::ANSWER,
                 match_id: MatchId(match_id),
             };
+            let fragment = Fragment { offset: 0, bytes: &padding };
             let body = match match_id {
-                FIRST_PREVIEWED_MATCH.. => {
-                    PeerBody::Preview { offset: 0, fragment: padding.as_bytes() }
-                }
-                _ => PeerBody::ReplaceMe {
-                    target_host: Some(&padding),
-                    is_stalled: false,
-                    is_lagging: false,
-                    drift_backoff: None,
-                    spare: None,
-                },
+                FIRST_PREVIEWED_MATCH.. => Body::Preview(fragment),
+                _ => Body::Suffix { base: None, fragment, is_last: true },
             };
             let (sender, receiver) = (ReplicaId(0), ReplicaId(match_id));
-            outbox.queue_message(
-                destination,
-                &PeerMessage { sender, receiver, epoch: Epoch(1), body },
-            );
+            outbox.queue_message(destination, &Message { sender, receiver, epoch: Epoch(1), body });
         }
         outbox.seal_datagrams();
         let mut opener = DatagramOpener::new(&key);
         let list_matches = |datagram: &mut Vec<u8>| {
             let (_, match_id, payload) = opener.open_datagram(datagram).unwrap();
-            let match_ids: Vec<_> = SequenceDecoder::<(HostTag, PeerMessage<'_>)>::new(payload)
+            let match_ids: Vec<_> = SequenceDecoder::<(HostTag, Message<'_>)>::new(payload)
                 .map(|item| item.unwrap().1.receiver.0)
                 .collect();
             assert_eq!(match_id, Some(MatchId(match_ids[0])));
@@ -217,21 +209,29 @@ mod tests {
     #[test]
     fn largest_log_fragment_fits_one_datagram() {
         let append = Append {
-            offset: u64::MAX,
-            fragment: &[0; MAX_LOG_FRAGMENT_BYTES],
-            is_probe: true,
-            urgency: Default::default(),
-            committed_step: Step(u64::MAX),
-            retained_step: Step(u64::MAX),
-            disputed_step: Some(Step(u64::MAX)),
-            role: FollowerRole::Backup,
-            lease: LeaseTerm { requested_at: HostTime(u64::MAX), duration: Duration::MAX },
-            match_time: GuestTime(u64::MAX),
-            computation_lag_milliseconds: u16::MAX,
+            base: Some(EntryPosition { epoch: Epoch(u64::MAX), offset: u64::MAX }),
+            fragment: Fragment { offset: u64::MAX, bytes: &[0; MAX_FRAGMENT_BYTES] },
+            released_offset: u64::MAX,
+            retained_offset: u64::MAX,
+            execution_limit: Step(u64::MAX),
+            standing: Standing {
+                snapshot_count: u32::MAX,
+                priority: ClaimPriority::Backup,
+                is_certified: true,
+            },
+            answer: AnswerMode::Immediately,
+            is_closing: true,
+            lease: LeaseRequest {
+                requested_at: HostTime(u64::MAX),
+                duration_microseconds: u32::MAX,
+            },
+            clock: ClockSample {
+                match_time: GuestTime(u64::MAX),
+                computation_lag_milliseconds: u16::MAX,
+            },
         };
-        let (replica, body) = (ReplicaId(u64::MAX), PeerBody::Append(append));
-        let message =
-            PeerMessage { sender: replica, receiver: replica, epoch: Epoch(u64::MAX), body };
+        let (replica, body) = (ReplicaId(u64::MAX), Body::Append(append));
+        let message = Message { sender: replica, receiver: replica, epoch: Epoch(u64::MAX), body };
         let payload_bytes = encode_value(&(HostTag::ANSWER, message)).len();
         assert!(payload_bytes <= MAX_DATAGRAM_PAYLOAD_BYTES, "payload of {payload_bytes} bytes");
     }

@@ -6,31 +6,31 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{
-    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, WATCHED_HOST_COUNT,
+    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent,
 };
-use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
+use understudy_protocol::ids::{AgentId, Epoch};
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::{GuestTime, HostTime};
-use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
+use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel, StepMode};
 
+use super::copies::TransferTask;
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
-use super::mailbox::StartReply;
-use super::slot_view::{MigrationWaiter, SlotView};
 use super::tick_groups::{GroupMembership, TickGroups};
 use crate::claim_collector::ExpectedClaim;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::gateways::GatewaySearch;
 use crate::host::Host;
-use crate::load::Usage;
+use crate::mailbox::{DepartureWaiter, SlotView, StartReply};
 use crate::match_files::MatchFiles;
 use crate::membership::WatchGuard;
+use crate::sdk_mirror::SdkMirror;
 use crate::spare_pool::HostedProcess;
 use crate::status_publisher::StatusPublisher;
-use crate::transfer::SnapshotOrder;
 
-/// How long a start waits for a spare after a repair. A match that keeps drifting never gets one.
-const REPAIRED_START_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the start of a protected match waits for its further copies. A match that keeps drifting never
+/// has them all.
+const START_COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The interval at which the cost of a primary is measured and its tick group is chosen.
 const GROUPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,38 +43,42 @@ const UPDATE_COST: Duration = Duration::from_micros(10);
 pub(super) enum BatchRole {
     #[default]
     None,
-    /// Its process is about to get records, and must finish them without a notification.
+    /// Its process must finish its records without a notification, and has yet to be told so.
     Silent,
     Waiting,
 }
 
-pub(super) struct TransferTask {
-    pub replica: ReplicaId,
-    pub order: Option<oneshot::Sender<SnapshotOrder>>,
-    pub _task: AbortOnDropHandle<()>,
+/// Whether a slot is in the queue of those that advance.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Scheduling {
+    #[default]
+    None,
+    /// It has only received log traffic, which may need no advance.
+    Tentative,
+    Required,
 }
 
 pub(super) struct Slot {
     pub replica: Box<Replica>,
-    /// Absent once the process has failed.
+    /// Absent while the replica has no process.
     pub(super) hosted: Option<HostedProcess>,
     /// Told when the replica is removed, by being dropped. Closed ones are removed on each push.
     removal_waiters: Vec<oneshot::Sender<()>>,
-    /// Oldest first. Withdrawn ones are removed on each change.
-    migration_waiters: Vec<MigrationWaiter>,
+    /// Oldest first. Withdrawn ones are removed after each advance.
+    departure_waiters: Vec<DepartureWaiter>,
     pub(super) start_reply: Option<StartReply>,
-    /// When the start, which is still unanswered, first saw a new backup.
-    first_repair_at: Option<HostTime>,
+    /// When the start, which is still unanswered, first saw the record.
+    protected_at: Option<HostTime>,
     gateway_search: GatewaySearch,
+    pub(super) sdk_mirror: SdkMirror,
     expected_claim: Option<ExpectedClaim>,
-    watched_hosts: [Option<(AgentId, WatchGuard)>; WATCHED_HOST_COUNT],
+    /// In the order of `Replica::list_watched_hosts`, which bounds the length.
+    watched_hosts: Vec<(AgentId, WatchGuard)>,
     pub(super) files: Option<Arc<MatchFiles>>,
     pub(super) transfer: Option<TransferTask>,
     pub(super) export: Option<AbortOnDropHandle<()>>,
     pub(super) status_publisher: Option<StatusPublisher>,
-    /// The key of this slot among the timers of the shard.
-    pub(super) deadline: Option<HostTime>,
-    pub(super) is_scheduled: bool,
+    pub(super) scheduling: Scheduling,
     /// The interval under which the poll schedule counts this slot.
     pub(super) poll_interval: Duration,
     /// Whether the process may finish a step without a notification.
@@ -94,24 +98,24 @@ impl Slot {
         start_reply: Option<StartReply>,
     ) -> Self {
         host.results.open_copy(replica.get_descriptor().id, &replica.get_descriptor().name);
-        replica.set_second_spare_enabled(host.load.allows_second_spares);
+        replica.set_member_limit(host.get_member_limit());
         hosted.process.steps.set_memory_limit(replica.get_program().memory_limit_bytes);
         Self {
             replica,
             hosted: Some(hosted),
             removal_waiters: Vec::new(),
-            migration_waiters: Vec::new(),
+            departure_waiters: Vec::new(),
             start_reply,
-            first_repair_at: None,
+            protected_at: None,
             gateway_search: GatewaySearch::default(),
+            sdk_mirror: SdkMirror::default(),
             expected_claim: None,
-            watched_hosts: Default::default(),
+            watched_hosts: Vec::new(),
             files: None,
             transfer: None,
             export: None,
             status_publisher: None,
-            deadline: None,
-            is_scheduled: false,
+            scheduling: Scheduling::None,
             poll_interval: MAX_INPUT_POLL_INTERVAL,
             is_output_deferred: false,
             deferred_packets: DeferredPackets::default(),
@@ -131,7 +135,7 @@ impl Slot {
             is_starting: self.start_reply.is_some(),
             hosted: self.hosted.as_ref(),
             removal_waiters: &mut self.removal_waiters,
-            migration_waiters: &mut self.migration_waiters,
+            departure_waiters: &mut self.departure_waiters,
         }
     }
 
@@ -210,38 +214,87 @@ impl Slot {
     ) -> Option<HostTime> {
         let match_id = self.replica.get_descriptor().id;
         let steps = self.hosted.as_mut().map(|hosted| &mut hosted.process.steps);
+        let submitted_step = self.replica.get_submitted_step();
         let mut deadline = self.replica.advance_state(
             now,
             &mut ShardEnvironment { now, host, host_states, match_id, outbox, steps, actions },
         );
 
-        // The process of a retired replica is reused, and its next slot would not end a deferral.
+        // Such a process may be reused, and its next slot would not end a deferral.
         if self.replica.get_completion().is_some() {
             self.batch_role = BatchRole::None;
             return None;
         }
+        if self.replica.get_submitted_step() != submitted_step
+            && let Some(hosted) = &mut self.hosted
+        {
+            let node = self.replica.get_node();
+            hosted.process.steps.set_step_mode(StepMode {
+                is_unmeasured: node.get_claim_priority().is_some(),
+                is_batched: !node.is_execution_awaited(),
+            });
+        }
         if let Some((deferral, hosted)) =
             self.replica.take_output_deferral().zip(self.hosted.as_mut())
         {
-            hosted.process.steps.defer_outputs(deferral.horizon, deferral.includes_effects);
+            hosted.process.steps.defer_outputs(deferral.horizon, false);
             self.is_output_deferred = true;
             deadline = deadline.into_iter().chain([deferral.deadline]).min();
         }
 
-        if let (BatchRole::Silent, Some(hosted)) = (self.batch_role, &mut self.hosted) {
-            hosted.process.steps.defer_outputs(GuestTime(1), true);
-            self.is_output_deferred = true;
-            self.batch_role = BatchRole::Waiting;
+        if self.replica.get_node().is_running_ahead() {
+            self.defer_all_outputs();
         }
         self.deferred_packets.is_enabled =
             deadline.is_some_and(|deadline| self.replica.can_defer_packets(now, deadline));
         deadline
     }
 
+    /// Returns whether the replica waits for a step, which its process may have yet to be given.
+    pub(super) fn has_step(&self) -> bool {
+        self.is_running_step() || self.replica.get_node().is_awaiting_step()
+    }
+
+    fn is_running_step(&self) -> bool {
+        self.replica.get_executed_step() < self.replica.get_submitted_step()
+    }
+
+    /// Returns whether an advance for log traffic can be omitted. A finished member of a batch waits for its end.
+    pub(super) fn can_postpone_advance(&self, now: HostTime) -> bool {
+        (self.batch_role != BatchRole::None && !self.has_step())
+            || self.replica.can_postpone_advance(now)
+    }
+
+    /// Returns whether this is a light primary that has just started a step whose output players wait for.
+    pub(super) fn can_join_tick_batch(&self) -> bool {
+        self.tick_group.as_ref().is_some_and(GroupMembership::is_shared)
+            && self.batch_role == BatchRole::None
+            && !self.is_output_deferred
+            && self.replica.get_completion().is_none()
+            && self.is_running_step()
+    }
+
+    /// Keeps the process from notifying the shard, if the batch of this slot calls for that.
+    pub(super) fn apply_batch_role(&mut self) {
+        if self.batch_role == BatchRole::Silent {
+            self.batch_role = BatchRole::Waiting;
+            self.defer_all_outputs();
+        }
+    }
+
+    fn defer_all_outputs(&mut self) {
+        if self.is_running_step()
+            && let Some(hosted) = &mut self.hosted
+        {
+            hosted.process.steps.defer_outputs(GuestTime(1), true);
+            self.is_output_deferred = true;
+        }
+    }
+
     /// Wakes the process for its queued records. Returns false if that has failed the replica.
     pub(super) fn flush_records(&mut self) -> bool {
-        let result = self.hosted.as_mut().map(|hosted| hosted.process.steps.flush_records());
-        let Some(Err(error)) = result else { return true };
+        let Some(hosted) = &mut self.hosted else { return true };
+        let Err(error) = hosted.process.steps.flush_records() else { return true };
         self.replica.handle_event(read_host_time(), ReplicaEvent::ProcessFailed(error.to_string()));
         false
     }
@@ -262,7 +315,7 @@ impl Slot {
             periodic_process.and_then(|(hosted, _)| hosted.process.steps.read_cpu_time());
         self.cpu_sample = (now, cpu_time);
         let create_request = || {
-            let agent = self.replica.get_peer()?.host.agent;
+            let agent = self.replica.get_backup()?.host.agent;
             let shard = outbox.peers.find_shard(agent, self.replica.get_descriptor().id)?;
             let core_share =
                 cpu_time?.checked_sub(previous_cpu_time?)?.div_duration_f64(now - sampled_at);
@@ -275,55 +328,46 @@ impl Slot {
 
     /// Carries out the `actions` of an advance, and follows the new state of the replica.
     pub(super) fn finish_advance(&mut self, host: &Arc<Host>, actions: &mut Vec<Action>) {
-        if self.replica.has_process_failed() {
-            self.hosted = None;
+        if !self.departure_waiters.is_empty() {
+            self.get_view().update_departure();
         }
         if let Some(hosted) = &mut self.hosted {
-            hosted.reservation.set_usage(match self.replica.get_role() {
-                Role::Primary => Usage::Primary,
-                Role::Spare if self.replica.is_second_spare() => {
-                    Usage::SecondSpare(self.replica.get_descriptor().id)
-                }
-                // The first backup of a match was admitted as a member.
-                Role::Spare if self.replica.get_epoch() > Epoch(0) => Usage::Spare,
-                Role::Backup | Role::Spare => Usage::Backup,
-            });
+            hosted.reservation.follow_replica(&self.replica);
         }
         self.update_watched_hosts(host);
         self.gateway_search.follow_replica(host, &self.replica);
         for action in actions.drain(..) {
             self.perform_action(host, action);
         }
-        if self.replica.is_preparing_claim() != self.expected_claim.is_some() {
-            self.expected_claim =
-                self.replica.is_preparing_claim().then(|| host.claims.expect_claim());
+        let claim_time = self.replica.predict_claim_time();
+        if claim_time != self.expected_claim.as_ref().map(|claim| claim.due_at) {
+            self.expected_claim = claim_time.map(|due_at| host.claims.expect_claim(due_at));
         }
         if self.start_reply.is_some() && self.replica.has_listened() && self.is_start_complete() {
             self.answer_start();
         }
+        // A pool may allocate a match once it is stored as ready, so that waits for the copies too.
+        if self.start_reply.is_none() || self.replica.get_completion().is_some() {
+            self.sdk_mirror.follow_replica(host, &self.replica);
+        }
     }
 
-    /// Returns whether the start of a listening match has waited long enough for a spare.
+    /// Returns whether the start of a listening match has waited long enough for its copies.
     fn is_start_complete(&mut self) -> bool {
         let now = read_host_time();
-        let is_repair_delay_over = self.replica.get_epoch() > Epoch(1)
-            && now - *self.first_repair_at.get_or_insert(now) >= REPAIRED_START_TIMEOUT;
-        self.replica.is_spare_settled()
+        self.replica.is_settled()
             || self.replica.is_spare_backlogged(now)
-            || is_repair_delay_over
+            || (self.replica.get_epoch() > Epoch(0)
+                && now - *self.protected_at.get_or_insert(now) >= START_COPY_TIMEOUT)
     }
 
     fn update_watched_hosts(&mut self, host: &Host) {
-        // A host may move to another index, so its new guard is taken before any old one is dropped.
-        let mut replaced_guards = [const { None }; WATCHED_HOST_COUNT];
-        for (index, identity) in self.replica.list_watched_hosts().into_iter().enumerate() {
-            let watched = &mut self.watched_hosts[index];
-            if watched.as_ref().map(|(agent, _)| *agent) != identity.map(|identity| identity.agent)
-            {
-                let guard =
-                    identity.map(|identity| (identity.agent, host.membership.watch_host(identity)));
-                replaced_guards[index] = std::mem::replace(watched, guard);
-            }
+        let watched_agents = self.watched_hosts.iter().map(|(agent, _)| *agent);
+        if !self.replica.list_watched_hosts().map(|identity| identity.agent).eq(watched_agents) {
+            // The new guards are taken before the old ones are dropped, so no verdict is reset.
+            self.watched_hosts = (self.replica.list_watched_hosts())
+                .map(|identity| (identity.agent, host.membership.watch_host(identity)))
+                .collect();
         }
     }
 
@@ -337,19 +381,12 @@ impl Slot {
         }
     }
 
-    /// Releases all that a completed replica holds. A member that has retired goes on as a spare.
-    pub(super) fn release_replica(
-        mut self,
-        host: &Arc<Host>,
-        completion: Completion,
-    ) -> Option<Self> {
+    /// Releases all that a completed replica holds.
+    pub(super) fn release_replica(mut self, host: &Arc<Host>, completion: Completion) {
         let (descriptor, epoch) = (self.replica.get_descriptor().clone(), self.replica.get_epoch());
         tracing::info!(name = descriptor.name, %epoch, role = ?self.replica.get_role(), reason = completion.get_name(), "replica removed");
-        let has_final_files = matches!(completion, Completion::MatchOver)
-            && self
-                .replica
-                .get_record()
-                .is_some_and(|it| it.has_final_files(self.replica.get_id()));
+        let has_final_files =
+            matches!(completion, Completion::MatchOver) && self.replica.has_final_files();
         match completion {
             Completion::StartFailed(failure) => {
                 if let Some(reply) = self.start_reply.take() {
@@ -357,21 +394,17 @@ impl Slot {
                 }
             }
             Completion::Retired => {
-                let is_reusable = epoch > Epoch(0)
-                    && self.export.is_none()
-                    && (!host.is_draining() || self.replica.should_return_as_voter());
+                let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_draining();
                 if let Some(hosted) = self.hosted.take_if(|_| is_reusable) {
-                    self.answer_start();
-                    if self.replica.can_become_spare() {
-                        let context = host.create_replica_context();
-                        let spare = self.replica.into_spare(read_host_time(), &context)?;
-                        return Some(Self::new(host, spare, hosted, None));
-                    }
                     host.spares.insert_process(&descriptor, epoch, hosted);
                 }
             }
             Completion::MatchOver => {
+                if let Some(record) = self.replica.get_record().filter(|it| it.end.is_some()) {
+                    host.results.unwritten_ends.lock().insert(descriptor.id, record.clone());
+                }
                 host.results.request_reconciliation(descriptor.id);
+                host.announce_end(&descriptor, self.replica.has_recorded_end());
                 if let Some(end) = self.replica.get_record().and_then(|record| record.end.as_ref())
                     && self.replica.has_recorded_end()
                 {
@@ -398,6 +431,5 @@ impl Slot {
                 drop(process);
             });
         }
-        None
     }
 }

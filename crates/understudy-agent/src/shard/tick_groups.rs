@@ -1,6 +1,6 @@
-//! Chooses when the primaries of a shard tick. Light ones whose backups share a shard form a group
-//! with one phase, so they share wake-ups and datagrams on both hosts. Any other is a group by itself.
-//! The phases are spread over the tick interval, so that no group waits for the updates of another.
+//! Chooses when the primaries of a shard tick. Light ones whose backups share a shard form a group, so they
+//! share wake-ups and datagrams on both hosts. Small groups share a phase, and any other primary has its own.
+//! The phases are spread over the tick interval, so that none waits for the updates of another.
 
 use std::time::Duration;
 
@@ -8,18 +8,35 @@ use understudy_core::replica::TickPhase;
 
 use super::peer_outbox::RemoteShard;
 
-/// The CPU time of one tick of all members, up to which a group takes new ones. It is what the group
-/// can add to the latency of its last member.
+/// The CPU time of one tick of all members, up to which a group or a phase takes new ones. It is what they
+/// can add to the latency of the last member.
 const MAX_GROUP_COST: Duration = Duration::from_millis(1);
+
+/// Costs are noisy, so a member stays up to this cost.
+const MAX_RETAINED_COST: Duration = Duration::from_micros(1_500);
 
 /// About as many records or acknowledgements fit a datagram.
 const MAX_MEMBER_COUNT: usize = 12;
+
+/// A member stays for this many updates after its backup has changed. A busy host changes backups often, and a
+/// match shares nothing during the 50 ticks in which it moves to another phase.
+const MAX_MISMATCH_COUNT: u8 = 4;
 
 /// The part that one primary has in its group.
 #[derive(Debug)]
 pub(super) struct GroupMembership {
     group_index: usize,
     cost: Duration,
+    is_shared: bool,
+    /// The consecutive updates in which its backup was not on the shard of the group.
+    mismatch_count: u8,
+}
+
+impl GroupMembership {
+    /// Returns whether the primary is light enough to tick together with others.
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
 }
 
 #[derive(Debug, Default)]
@@ -28,6 +45,7 @@ struct Group {
     backup_shard: Option<RemoteShard>,
     member_count: usize,
     cost: Duration,
+    phase_index: usize,
 }
 
 pub(super) struct TickGroups {
@@ -51,37 +69,83 @@ impl TickGroups {
         membership: &mut Option<GroupMembership>,
         request: Option<(RemoteShard, Duration)>,
     ) -> Option<TickPhase> {
-        let previous_index = membership.take().map(|GroupMembership { group_index, cost }| {
-            self.groups[group_index].member_count -= 1;
-            self.groups[group_index].cost -= cost;
-            group_index
+        let previous = membership.take().inspect(|previous| {
+            self.groups[previous.group_index].member_count -= 1;
+            self.groups[previous.group_index].cost -= previous.cost;
         });
         let (shard, cost) = request?;
-        let backup_shard = (cost <= MAX_GROUP_COST / 2).then_some(shard);
-        let has_room = |group: &Group, max_cost: Duration| {
+        let is_shared = cost <= MAX_GROUP_COST / 2;
+        let (mut backup_shard, mut mismatch_count) = (is_shared.then_some(shard), 0);
+        if let Some(previous) = previous.as_ref().filter(|it| it.is_shared && is_shared)
+            && self.groups[previous.group_index].backup_shard != backup_shard
+            && previous.mismatch_count < MAX_MISMATCH_COUNT
+        {
+            backup_shard = self.groups[previous.group_index].backup_shard;
+            mismatch_count = previous.mismatch_count + 1;
+        }
+        let previous_index = previous.map(|previous| previous.group_index);
+        let group_index = self.choose_group(previous_index, backup_shard, cost);
+        let group = &mut self.groups[group_index];
+        group.backup_shard = backup_shard;
+        group.member_count += 1;
+        group.cost += cost;
+        *membership = Some(GroupMembership { group_index, cost, is_shared, mismatch_count });
+        let phase_index = self.choose_phase(group_index);
+        self.groups[group_index].phase_index = phase_index;
+        // With the bits reversed, each further index halves one of the largest gaps.
+        let position = (phase_index as u16).reverse_bits().wrapping_add(self.phase_offset);
+        Some(TickPhase { position, is_shared })
+    }
+
+    fn choose_group(
+        &mut self,
+        previous_index: Option<usize>,
+        backup_shard: Option<RemoteShard>,
+        cost: Duration,
+    ) -> usize {
+        let has_capacity = |group: &Group, max_cost: Duration| {
             backup_shard.is_some()
                 && group.backup_shard == backup_shard
                 && (1..MAX_MEMBER_COUNT).contains(&group.member_count)
                 && group.cost + cost <= max_cost
         };
-        // Costs are noisy, so a member stays in a group that would not take it now.
-        let group_index = previous_index
-            .filter(|&index| has_room(&self.groups[index], MAX_GROUP_COST * 3 / 2))
-            .or_else(|| self.groups.iter().position(|group| has_room(group, MAX_GROUP_COST)))
+        previous_index
+            .filter(|&index| has_capacity(&self.groups[index], MAX_RETAINED_COST))
+            .or_else(|| self.groups.iter().position(|group| has_capacity(group, MAX_GROUP_COST)))
             .or(previous_index.filter(|&index| self.groups[index].member_count == 0))
             .or_else(|| self.groups.iter().position(|group| group.member_count == 0))
             .unwrap_or_else(|| {
                 self.groups.push(Group::default());
                 self.groups.len() - 1
-            });
-        let group = &mut self.groups[group_index];
-        group.backup_shard = backup_shard;
-        group.member_count += 1;
-        group.cost += cost;
-        *membership = Some(GroupMembership { group_index, cost });
-        // With the bits reversed, each further index halves one of the largest gaps.
-        let position = (group_index as u16).reverse_bits().wrapping_add(self.phase_offset);
-        Some(TickPhase { position, is_shared: backup_shard.is_some() })
+            })
+    }
+
+    /// Returns the first phase that the group at `group_index` can share, or else its present one, or a free one.
+    fn choose_phase(&self, group_index: usize) -> usize {
+        // The cost of the other groups in each phase. Nothing can join a heavy one.
+        let mut costs = vec![None; self.groups.len()];
+        let get_cost = |group: &Group| group.backup_shard.map_or(Duration::MAX, |_| group.cost);
+        for (index, other) in self.groups.iter().enumerate() {
+            if index != group_index && other.member_count > 0 {
+                let cost = costs[other.phase_index].get_or_insert(Duration::ZERO);
+                *cost = cost.saturating_add(get_cost(other));
+            }
+        }
+        let group = &self.groups[group_index];
+        let can_share = |index: usize, max_cost: Duration| {
+            costs[index].is_some_and(|cost| cost.saturating_add(get_cost(group)) <= max_cost)
+        };
+        let present_index = group.phase_index;
+        (0..costs.len())
+            .find(|&index| {
+                can_share(
+                    index,
+                    if index == present_index { MAX_RETAINED_COST } else { MAX_GROUP_COST },
+                )
+            })
+            .or(costs[present_index].is_none().then_some(present_index))
+            .or_else(|| costs.iter().position(Option::is_none))
+            .expect("there are as many phases as groups")
     }
 }
 
@@ -131,6 +195,54 @@ mod tests {
             assert_eq!(groups.update_membership(membership, None), None);
         }
         assert_eq!(update_member(&mut groups, &mut None, 2, 2_000), Some(0));
+    }
+
+    /// Updates each of `memberships` for the backup on its agent, and returns their phases.
+    fn list_phases(
+        groups: &mut TickGroups,
+        memberships: &mut [Option<GroupMembership>],
+        get_agent: impl Fn(u64) -> u64,
+    ) -> Vec<u16> {
+        let update_phase = |(index, membership)| {
+            let shard = RemoteShard { agent: AgentId(get_agent(index)), index: 0 };
+            let request = Some((shard, Duration::from_micros(100)));
+            groups.update_membership(membership, request).unwrap().position
+        };
+        (0..).zip(memberships).map(update_phase).collect()
+    }
+
+    #[test]
+    fn small_groups_share_a_phase_within_the_cost_limit_and_are_never_split() {
+        for (member_count, agent_count, expected_phase_count) in
+            [(9, 3, 1), (18, 6, 2), (150, 30, 15)]
+        {
+            let mut groups = TickGroups::default();
+            let mut memberships: Vec<_> = (0..member_count).map(|_| None).collect();
+            let mut update_phases =
+                || list_phases(&mut groups, &mut memberships, |it| it % agent_count);
+            (0..3).for_each(|_| drop(update_phases()));
+            let phases = update_phases();
+            assert_eq!(update_phases(), phases);
+            assert_eq!(
+                phases[agent_count as usize..],
+                phases[..phases.len() - agent_count as usize]
+            );
+            let mut counts = std::collections::BTreeMap::<_, usize>::new();
+            phases.iter().for_each(|phase| *counts.entry(phase).or_default() += 1);
+            assert!(counts.len() <= expected_phase_count, "{counts:?}");
+            assert!(counts.values().all(|count| *count <= 15), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn follows_a_new_backup_only_once_it_has_lasted() {
+        let (mut groups, mut memberships) = (TickGroups::default(), [const { None }; 3]);
+        for (membership, agent) in memberships.iter_mut().zip([1, 1, 2]) {
+            update_member(&mut groups, membership, agent, 100);
+        }
+        let indexes = [2, 2, 1, 2, 2, 2, 2, 2]
+            .map(|agent| update_member(&mut groups, &mut memberships[0], agent, 100).unwrap());
+        assert_eq!(indexes, [0, 0, 0, 0, 0, 0, 0, 1]);
     }
 
     #[test]

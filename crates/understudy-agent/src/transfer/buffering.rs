@@ -7,9 +7,9 @@ use understudy_core::replica::TransferProgress;
 use understudy_protocol::program::compute_max_input_memory_bytes;
 use understudy_supervisor::{BufferedSnapshot, PageBuffer, SnapshotError, count_manifest_bytes};
 
-use super::scheduler::yield_core;
 use super::source::Source;
-use crate::host::run_blocking;
+use crate::disk::run_blocking;
+use crate::transfer_state::scheduler::yield_core;
 
 /// A process has about this much private memory of the runtime, which no snapshot includes.
 const RUNTIME_BYTES: u64 = 2 << 20;

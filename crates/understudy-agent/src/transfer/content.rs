@@ -27,19 +27,19 @@ use understudy_protocol::records::HostIdentity;
 use understudy_protocol::time::WallTime;
 use understudy_supervisor::{ContentReader, Progress, TreePart};
 
-use self::holders::Peer;
 pub(super) use self::holders::answer_query;
 pub(crate) use self::holders::fetch_from_any_host;
 use self::lazy_trees::complete_tree;
-pub(crate) use self::lazy_trees::{TreeCopies, run_tree_completion};
-use super::acquisitions::{Acquisition, AwaitedSource};
+pub(crate) use self::lazy_trees::run_tree_completion;
 use super::messages::{ContentOffer, Reply, Request};
+use super::peers::Peer;
 use crate::clock::read_wall_time;
 use crate::disk::{
     FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
 };
 use crate::eviction::require_second_spare_space;
 use crate::host::Host;
+use crate::transfer_state::acquisitions::{Acquisition, AwaitedSource};
 
 const FRAME_BYTES: usize = 256 << 10;
 

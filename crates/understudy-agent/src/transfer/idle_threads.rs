@@ -14,14 +14,21 @@ const MAX_IDLE_PRIORITY_TIME: Duration = Duration::from_secs(3);
 /// The transfers that a host sends and receives share these threads.
 const THREAD_COUNT: usize = 3;
 
+const THREAD_NAME: &str = "agent-copy";
+
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     Builder::new_multi_thread()
         .worker_threads(THREAD_COUNT)
-        .thread_name("agent-copy")
+        .thread_name(THREAD_NAME)
         .on_thread_start(understudy_supervisor::use_idle_priority)
         .enable_all()
         .build()
 });
+
+/// Returns whether the caller runs on one of these threads.
+pub(super) fn has_idle_priority() -> bool {
+    std::thread::current().name() == Some(THREAD_NAME)
+}
 
 /// Runs `work` at idle priority. It must take no lock that a shard or the heartbeats need for long.
 pub(super) async fn run_at_idle_priority<T: Send + 'static>(

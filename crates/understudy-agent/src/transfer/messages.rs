@@ -1,10 +1,12 @@
 //! The messages on a link. `PEER_PROTOCOL_VERSION` covers them.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use understudy_core::replica::TransferKind;
+use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_core::transfer::IncomingTransfer;
+use understudy_network::link::Link;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
@@ -28,14 +30,14 @@ pub(super) struct ContentOffer {
 
 /// The runtime that the target of a transfer must start, and a host that has it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct RuntimeSource {
+pub(crate) struct RuntimeSource {
     pub hash: ContentHash,
     pub host: HostIdentity,
 }
 
 /// The first message of an exchange.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Request {
+pub(crate) enum Request {
     /// Asks for a process. The reply is `Result<(), Refusal>`, and a sequence of [`Item`]s follows `Ok`.
     Transfer {
         transfer: IncomingTransfer,
@@ -53,6 +55,8 @@ pub(super) enum Request {
     DropPages { match_id: MatchId, epoch: Epoch },
     /// Asks the host to put these files in its cache if it has them. The reply has a flag for each.
     FindContents(Vec<ContentReference>),
+    /// Asks for an image. `images/exchange.rs` has the messages that follow.
+    FetchImage(understudy_images::ImageKey),
 }
 
 /// One part of a transfer.
@@ -81,3 +85,17 @@ pub(super) struct Inventory {
 /// The reply to a query or to the end of a transfer: its value, or the reason for the failure.
 /// Empty frames may precede it.
 pub(super) type Reply<T> = Result<T, String>;
+
+/// Runs `operation`, and sends empty frames meanwhile, so that the sender sees no stall.
+pub(super) async fn run_with_keepalives<T>(
+    link: &mut Link,
+    operation: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let mut operation = pin!(operation);
+    loop {
+        match tokio::time::timeout(TRANSFER_PROGRESS_INTERVAL, &mut operation).await {
+            Ok(result) => return result,
+            Err(_) => link.send_frame(&[]).await?,
+        }
+    }
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use understudy_supervisor::MAX_CHUNK_PAGES;
 
-use crate::host::run_blocking;
+use crate::disk::run_blocking;
 
 /// Handing work to a thread and back takes less than this while a core is idle.
 const IDLE_HANDOFF_TIME: Duration = Duration::from_micros(300);
@@ -75,6 +75,11 @@ impl StagingPacer {
         Ok(value)
     }
 
+    /// Multiplies the pause after the current batch by `factor`.
+    pub fn scale_pause(&mut self, factor: f64) {
+        self.batch_pause = self.batch_pause.mul_f64(factor);
+    }
+
     /// Adds a chunk to the current batch.
     pub fn count_chunk(&mut self) {
         let pending_delay = (self.pending_delay + PAUSE_FACTOR * self.handoff_delay)
@@ -125,6 +130,15 @@ mod tests {
         let max_pause = BATCH_CHUNK_COUNT * MAX_CHUNK_PAUSE;
         assert_eq!(run_batch(&mut pacer, handoff_time, max_pause), Duration::ZERO);
         assert_eq!(run_batch(&mut pacer, handoff_time, max_pause / 2), max_pause / 2);
+    }
+
+    #[test]
+    fn a_factor_scales_the_pause_before_the_batch_time_is_deducted() {
+        let mut pacer = StagingPacer::new(8);
+        pacer.record_handoff(Duration::from_millis(50));
+        (0..BATCH_CHUNK_COUNT).for_each(|_| pacer.count_chunk());
+        pacer.scale_pause(0.5);
+        assert_eq!(pacer.take_pause(MAX_CHUNK_PAUSE), MAX_CHUNK_PAUSE);
     }
 
     #[test]

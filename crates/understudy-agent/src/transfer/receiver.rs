@@ -1,14 +1,14 @@
 //! The receiving end of all exchanges on a link.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use understudy_core::replica::{Replica, TRANSFER_PROGRESS_INTERVAL, TransferKind};
-use understudy_core::transfer::{IncomingTransfer, Refusal, check_replicas};
+use futures_util::future::join_all;
+use tokio::sync::oneshot;
+use understudy_core::replica::{Replica, SnapshotState, TransferKind, check_replicas};
+use understudy_core::transfer::{IncomingTransfer, Refusal};
 use understudy_network::link::{Link, LinkListener};
-use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_results::Stream;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
@@ -16,16 +16,19 @@ use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 use super::artifacts::{MAX_URGENT_BYTES, find_artifact_lengths};
 use super::content::{accept_contents, answer_query, send_content};
 use super::idle_threads::run_at_idle_priority;
+use super::images::serve_image;
 use super::messages::{
     FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource, get_traffic_class,
+    run_with_keepalives,
 };
 use super::runtime::send_runtime;
 use crate::clock::read_host_time;
+use crate::disk::run_blocking;
 use crate::eviction::{require_second_spare_space, reserve_for_repair};
-use crate::host::{Host, run_blocking};
+use crate::host::Host;
 use crate::load::{ProcessLoad, Usage};
+use crate::mailbox::{Command, LoadedSnapshot, SlotView};
 use crate::metrics::Traffic;
-use crate::shard::Command;
 use crate::spare_pool::{HostedProcess, SpareWriter};
 
 /// The time after which a process that does not answer is dropped. It is the limit for a call that
@@ -34,6 +37,9 @@ const PROCESS_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// The limit for a call whose work is proportional to the size of the match.
 const LONG_PROCESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The time for which a transfer waits until an earlier replica of its match has left this host.
+const RETIREMENT_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
     loop {
@@ -70,6 +76,11 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
                     return tracing::warn!(hash = %content.hash, "cannot send content: {error:#}");
                 }
             }
+            Request::FetchImage(key) => {
+                if let Err(error) = serve_image(&host, &mut link, key).await {
+                    return tracing::debug!("cannot send an image: {error:#}");
+                }
+            }
             Request::FindContents(contents) => {
                 if let Err(error) = answer_query(&host, &mut link, contents).await {
                     return tracing::debug!("cannot answer a query for content: {error:#}");
@@ -80,22 +91,48 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
     }
 }
 
-/// Runs `operation`, and sends empty frames meanwhile, so that the sender sees no stall.
-pub(super) async fn run_with_keepalives<T>(
-    link: &mut Link,
-    operation: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<T> {
-    let mut operation = pin!(operation);
-    loop {
-        match tokio::time::timeout(TRANSFER_PROGRESS_INTERVAL, &mut operation).await {
-            Ok(result) => return result,
-            Err(_) => link.send_frame(&[]).await?,
-        }
+/// Returns once the replicas of the match on this host have put their processes in the pool: the one that
+/// `transfer` repairs, and any that it displaces.
+async fn release_replicas(host: &Host, transfer: IncomingTransfer) -> Result<(), Refusal> {
+    let (match_id, mailbox) = (transfer.match_id, host.get_mailbox(transfer.match_id));
+    let check_slots = || {
+        let is_draining = host.is_draining();
+        mailbox.visit_replicas(Some(match_id), move |slots| {
+            let mut slots: Vec<_> = slots.collect();
+            let should_discard = slots.iter().any(|it| transfer.should_discard_process(it.replica));
+            let replicas = slots.iter_mut().map(|slot| &mut *slot.replica);
+            let result = check_replicas(read_host_time(), &transfer, is_draining, replicas);
+            let removals: Vec<_> = slots.iter_mut().map(|slot| slot.watch_removal()).collect();
+            (result.map(|()| should_discard), removals)
+        })
+    };
+    let (mut result, removals) = check_slots().await;
+    if removals.is_empty() {
+        return result.map(drop);
     }
+    if result == Err(Refusal::Retiring) {
+        let _ = tokio::time::timeout(RETIREMENT_TIMEOUT, join_all(removals)).await;
+        (result, _) = check_slots().await;
+    }
+    let should_discard = result?;
+    // The shard advances the replicas only after its queued commands.
+    let is_pending = |mut slots: &mut dyn Iterator<Item = SlotView<'_>>| {
+        (&mut slots).any(|slot| {
+            slot.replica.get_completion().is_some()
+                || (slot.get_process_id().is_some() && !slot.replica.has_process())
+        })
+    };
+    while mailbox.visit_replicas(Some(match_id), is_pending).await {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    if should_discard {
+        host.spares.evict_process(match_id, |_| true);
+    }
+    Ok(())
 }
 
-/// Returns the process that `transfer` writes to: the one in the pool, that of the spare which it
-/// replaces, or a new one. The error may be a [`Refusal`].
+/// Returns the process that `transfer` writes to: the one in the pool, that of the replica which it
+/// repairs or displaces, or a new one. The error may be a [`Refusal`].
 async fn acquire_process(
     host: &Arc<Host>,
     transfer: IncomingTransfer,
@@ -104,38 +141,12 @@ async fn acquire_process(
     memory_limit_bytes: u64,
     process_load: ProcessLoad,
 ) -> anyhow::Result<SpareWriter> {
-    let (match_id, is_draining) = (transfer.match_id, host.is_draining());
+    let match_id = transfer.match_id;
     ensure!(match_id == descriptor.id, "the transfer and its descriptor name different matches");
     // A replica that does not know its shard could not take over.
     (host.arbiter.discover_shard(descriptor.arbiter_shard).await)
         .context("the host cannot find the arbiter shard of the match")?;
-    let check_slots = host.get_mailbox(match_id).visit_replicas(Some(match_id), move |slots| {
-        let mut slots: Vec<_> = slots.collect();
-        check_replicas(
-            read_host_time(),
-            &transfer,
-            is_draining,
-            slots.iter_mut().map(|slot| &mut *slot.replica),
-        )?;
-        let has_member = slots.iter().any(|slot| slot.replica.get_peer().is_some());
-        // Like a member, the candidate of a silent leader leaves only after the claim of this repair.
-        let has_candidate = transfer.kind == TransferKind::Foreground
-            && matches!(&slots[..], [slot] if slot.replica.is_candidate());
-        let retired = slots.into_iter().find(|slot| slot.replica.get_completion().is_some());
-        Ok::<_, Refusal>((
-            has_member || has_candidate,
-            retired.map(|mut slot| {
-                (transfer.should_discard_process(slot.replica), slot.watch_removal())
-            }),
-        ))
-    });
-    let (is_successor, removal) = check_slots.await?;
-    if let Some((should_discard, removal)) = removal {
-        let _ = removal.await;
-        if should_discard {
-            host.spares.evict_process(match_id, |_| true);
-        }
-    }
+    release_replicas(host, transfer).await?;
     if transfer.kind == TransferKind::SecondSpare {
         require_second_spare_space(host, process_load.artifact_bytes).await?;
     }
@@ -145,16 +156,12 @@ async fn acquire_process(
         let reservation = match transfer.kind {
             TransferKind::SecondSpare => Some(
                 (host.load.reserve_second_spare(match_id, memory_bytes, process_load))
-                    .ok_or(Refusal::NoRoom)?,
+                    .ok_or(Refusal::NoCapacity)?,
             ),
             TransferKind::Foreground => reserve_for_repair(host, memory_bytes).await,
             _ => host.load.reserve_process(Usage::Spare, memory_bytes),
         };
-        let reservation = reservation
-            .or_else(|| {
-                is_successor.then(|| host.load.reserve_successor(memory_bytes, process_load))?
-            })
-            .context("the host has no memory left")?;
+        let reservation = reservation.context("the host has no memory left")?;
         let hosted = HostedProcess::new(runtime.spawn_process(host).await?, reservation);
         host.spares.insert_process(descriptor, transfer.epoch, hosted);
     }
@@ -200,9 +207,7 @@ impl Receiver {
             }
             Err(Err(error)) => return self.finish_exchange(Err(error)).await,
         };
-        // The start of a match waits for its first spare.
-        let can_wait = self.transfer.kind == TransferKind::SecondSpare
-            || (self.transfer.kind.is_queued() && self.transfer.epoch > Epoch(1));
+        let can_wait = self.transfer.kind.is_queued() && !self.transfer.is_for_new_match;
         let work = async move {
             let result = self.receive_items(spare).await;
             Ok(self.finish_exchange(result).await)
@@ -321,30 +326,42 @@ impl Receiver {
             state.extend_from_slice(&self.receive_frame().await?);
             spare.record_progress();
         }
-        let host = self.host.clone();
-        let decoding = run_blocking(move || {
-            Replica::from_snapshot(read_host_time(), &host.create_replica_context(), &state)
-                .map(Box::new)
-        });
-        let (step, mut replica) =
-            run_with_keepalives(&mut self.link, async { tokio::try_join!(verification, decoding) })
-                .await?;
-        let state_step = replica.get_executed_step();
-        ensure!(
-            step == state_step,
-            "the pages are of step {step}, and the state of step {state_step}"
-        );
-        ensure!(*replica.get_descriptor() == self.descriptor, "the state belongs to another match");
-        if self.transfer.kind == TransferKind::SecondSpare {
-            replica.mark_as_second_spare();
+        let (host, transfer) = (self.host.clone(), self.transfer);
+        let mailbox = self.host.get_mailbox(transfer.match_id);
+        if let Some(replica) = transfer.replaced {
+            let decoding = run_blocking(move || SnapshotState::decode_bytes(&state));
+            let loading = async { tokio::try_join!(verification, decoding) };
+            let (step, state) = run_with_keepalives(&mut self.link, loading).await?;
+            let snapshot = LoadedSnapshot { replica, hosted: spare.take_process()?, step, state };
+            let (reply, result) = oneshot::channel();
+            mailbox.send_command(Command::LoadSnapshot(Box::new(snapshot), reply)).await;
+            result.await??;
+        } else {
+            let decoding = run_blocking(move || {
+                Replica::from_snapshot(read_host_time(), &host.create_replica_context(), &state)
+                    .map(Box::new)
+            });
+            let loading = async { tokio::try_join!(verification, decoding) };
+            let (step, mut replica) = run_with_keepalives(&mut self.link, loading).await?;
+            let state_step = replica.get_executed_step();
+            ensure!(
+                step == state_step,
+                "the pages are of step {step}, and the state of step {state_step}"
+            );
+            ensure!(
+                *replica.get_descriptor() == self.descriptor,
+                "the state belongs to another match"
+            );
+            replica.record_incoming_transfer(read_host_time(), &transfer);
+            let hosted = Box::new(spare.take_process()?);
+            mailbox.send_command(Command::AddReplica { replica, hosted, start_reply: None }).await;
         }
-        let lengths = replica.get_prerequisites().artifact_lengths;
-        let hosted = Box::new(spare.take_process()?);
-        let mailbox = self.host.get_mailbox(self.descriptor.id);
-        mailbox.send_command(Command::AddReplica { replica, hosted, start_reply: None }).await;
         // The reply makes the sender send its log, and a shard that has not added the replica yet
-        // would answer `Gone`.
-        mailbox.visit_replicas(Some(self.descriptor.id), |_| ()).await;
+        // would answer `ReplicaNotFound`.
+        let lengths = mailbox.visit_replicas(Some(transfer.match_id), |slots| {
+            slots.flat_map(|slot| slot.replica.get_prerequisites().artifact_lengths).collect()
+        });
+        let lengths: Vec<u64> = lengths.await;
         if self.transfer.kind == TransferKind::Foreground
             && lengths.iter().any(|length| *length > MAX_URGENT_BYTES)
         {

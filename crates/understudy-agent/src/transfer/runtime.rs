@@ -9,7 +9,8 @@ use understudy_protocol::ids::ContentHash;
 use understudy_supervisor::{MatchProcess, RuntimeExecutable, SnapshotPort};
 
 use super::messages::{Request, RuntimeSource};
-use crate::host::{Host, run_blocking};
+use crate::disk::run_blocking;
+use crate::host::Host;
 
 /// The limit for a download of about 3 MB, and for the wait for another from the same host.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);

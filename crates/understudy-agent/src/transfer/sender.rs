@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use understudy_core::replica::{
     Prerequisites, TRANSFER_PROGRESS_INTERVAL, TransferKind, TransferProgress, TransferRequest,
 };
-use understudy_core::transfer::{IncomingTransfer, Refusal, RepairChunk, TransferPriority};
+use understudy_core::transfer::{Refusal, RepairChunk, TransferPriority};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
@@ -23,14 +23,15 @@ use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, PageBuffer};
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::buffering::{fill_buffer, needs_staging_pass, take_snapshot};
 use super::content::wait_for_contents;
-use super::idle_threads::run_at_idle_priority;
+use super::idle_threads::{has_idle_priority, run_at_idle_priority};
 use super::messages::{
     ContentOffer, FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource,
     get_traffic_class,
 };
 use super::pacer::StagingPacer;
 use super::source::Source;
-use crate::host::{Host, run_blocking};
+use crate::disk::run_blocking;
+use crate::host::Host;
 use crate::load::ProcessLoad;
 use crate::metrics::Traffic;
 
@@ -69,20 +70,20 @@ pub(crate) async fn send_transfer(
     let transfer = async {
         report_progress(TransferProgress::Advanced).await;
         // Queues serve the marks in strict order, and no player waits for a start.
-        let is_urgent = request.kind == TransferKind::Foreground;
+        let is_urgent = request.transfer.kind == TransferKind::Foreground;
         let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
         let link = source.host.links.open_link(&request.target, priority).await?;
         let mut monitor = link.create_monitor()?;
         let transfer = Transfer {
             source: source.clone(),
-            kind: request.kind,
+            kind: request.transfer.kind,
             link,
             content_count: 0,
             artifact_lengths: [0; 2],
             byte_count: 0,
             repair_chunk: RepairChunk {
-                id: request.replica,
-                is_incremental: request.is_incremental,
+                id: request.transfer.id,
+                is_incremental: request.transfer.is_incremental,
                 match_bytes,
                 chunk_bytes: MAX_CHUNK_PAGES * 4096,
             },
@@ -109,11 +110,11 @@ pub(crate) async fn send_transfer(
         let (scheduler, agent) = (&source.host.scheduler, request.target.agent);
         scheduler.watch_path(agent, Some(&mut monitor), transfer, report_path).await?
     };
-    if !request.kind.is_queued() {
+    if !request.transfer.kind.is_queued() {
         return transfer.await;
     }
-    let priority = TransferPriority::from_request(request, match_bytes);
-    source.host.scheduler.run_queued(request.replica, priority, transfer).await
+    let priority = TransferPriority::from_transfer(&request.transfer, match_bytes);
+    source.host.scheduler.run_queued(request.transfer.id, priority, transfer).await
 }
 
 /// Runs local `work`, during which the link is idle, and reports that the transfer advances.
@@ -175,10 +176,8 @@ impl Transfer {
         if self.kind == TransferKind::Staging
             || (is_background && needs_staging_pass(&self.source, &manifest)?)
         {
-            let is_new_match =
-                self.source.epoch == Epoch(1) && self.kind != TransferKind::SecondSpare;
+            let is_new_match = request.transfer.is_for_new_match;
             let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };
-            // The start of a match waits for its first spare.
             self = if is_new_match { pass.await? } else { run_at_idle_priority(pass).await? };
             tracing::debug!(
                 name = self.source.descriptor.name,
@@ -207,6 +206,7 @@ impl Transfer {
             self.link.send_frame(frame).await?;
             self.count_frame(frame);
         }
+        report_progress(TransferProgress::SnapshotSent { byte_count: self.byte_count }).await;
         self.finish_transfer().await
     }
 
@@ -214,18 +214,10 @@ impl Transfer {
         &mut self,
         request: &TransferRequest,
     ) -> anyhow::Result<Result<(), Refusal>> {
-        let Source { host, descriptor, epoch, snapshots, memory_limit_bytes } = &*self.source;
-        let TransferRequest { replica: id, kind, replaced, is_incremental, .. } = *request;
+        let Source { host, descriptor, snapshots, memory_limit_bytes } = &*self.source;
         self.link
             .send_message(&Request::Transfer {
-                transfer: IncomingTransfer {
-                    match_id: descriptor.id,
-                    epoch: *epoch,
-                    id,
-                    kind,
-                    replaced,
-                    is_incremental,
-                },
+                transfer: request.transfer,
                 descriptor: descriptor.clone(),
                 memory_limit_bytes: *memory_limit_bytes,
                 process_load: ProcessLoad {
@@ -372,6 +364,11 @@ impl Transfer {
             // A handoff between threads costs more than a chunk, so only requests to the process get one.
             let mut chunk = pass.try_read_chunk();
             if chunk.is_none() {
+                // At idle priority, handoffs are slow even on a half-idle host. With this factor, the
+                // pauses of a whole queue grow only with the logarithm of its length.
+                if has_idle_priority() {
+                    pacer.scale_pause(self.source.host.scheduler.compute_running_share());
+                }
                 (chunk, pass) = pacer.run_paced(move || Ok((pass.read_chunk()?, pass))).await?;
             }
             let Some(chunk) = chunk else { return Ok(()) };

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::SnapshotPort;
 
@@ -12,7 +11,6 @@ use crate::host::Host;
 pub(crate) struct Source {
     pub host: Arc<Host>,
     pub descriptor: MatchDescriptor,
-    pub epoch: Epoch,
     pub snapshots: SnapshotPort,
     pub memory_limit_bytes: u64,
 }

@@ -100,6 +100,7 @@ impl Cluster {
             heartbeat_socket: sockets.heartbeat_socket,
             link_pool: link_pool.clone(),
             failure_timeout,
+            handle_overdue_change: Box::new(|| {}),
         };
         let (sender, health_changes) = unbounded_channel();
         let membership =
@@ -135,7 +136,7 @@ impl Cluster {
             wait_until_async(async || count_partners() == host_count - 1, TIMEOUT).await;
             for other in hosts.iter().filter(|other| other.identity != host.identity) {
                 wait_until_async(
-                    async || host.membership.get_last_heard(other.identity.agent).is_some(),
+                    async || host.membership.get_last_received_at(other.identity.agent).is_some(),
                     TIMEOUT,
                 )
                 .await;

@@ -85,6 +85,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         is_pinned: false,
         created_at: WallTime::default(),
         arbiter_shard: 0,
+        copy_count: None,
         destinations: Vec::new(),
     };
     MatchRecord {
@@ -96,9 +97,10 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         drift_count: 0,
         preemption_count: 0,
         end: None,
-        further_followers: Vec::new(),
+        further_followers: vec![create_member(), create_member()],
         undecided_count: 0,
         is_unverified: false,
+        offered_revision: Default::default(),
     }
 }
 

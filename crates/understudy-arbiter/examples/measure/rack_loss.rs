@@ -23,6 +23,10 @@ use crate::{create_host_record, create_record, retry_call, start_builtin};
 const BURST_TIMEOUT: Duration = Duration::from_secs(15);
 /// The time from a failure to the first claim.
 const DETECTION_DELAY: Duration = Duration::from_millis(50);
+/// The time over which the followers of a lost rack are removed.
+const REMOVAL_PERIOD_MILLISECONDS: u64 = 3000;
+/// The delay of a status among 400 hosts.
+const STATUS_DELAY: Duration = Duration::from_secs(1);
 /// The matches that each host starts and ends a second, as 50 do on 400 hosts.
 const CHURN_RATE: f64 = 0.125;
 
@@ -52,6 +56,9 @@ pub struct RackLossArguments {
     /// The milliseconds after a claim at which its status is read and written [default: never]
     #[arg(long)]
     status_delay: Option<u64>,
+    /// The matches that replace a follower around each burst, as 3 to 7 s after the loss of a rack
+    #[arg(long = "repairs", default_value_t = 0)]
+    repair_count: usize,
     /// The member that stops with the rack
     #[arg(long, value_delimiter = ',', default_value = "none")]
     stop: Vec<StoppedMember>,
@@ -103,6 +110,7 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
         clients.push(arbiter);
     }
     let mut claimants = create_matches(&clients, &arguments).await;
+    let mut repairers = claimants.split_off(arguments.claim_count);
     println!("record size: {} bytes", claimants[0].1.value.encode_record().len());
     for (index, arbiter) in clients.iter().enumerate() {
         let shard_index = get_shard_index(&arguments, index);
@@ -111,7 +119,7 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
         background_tasks.spawn(poll_hosts(arbiter.create_advisory_client(), clients.len()));
         background_tasks.spawn(run_churn(
             arbiter.clone(),
-            arguments.match_count + index,
+            arguments.match_count + arguments.claim_count + arguments.repair_count + index,
             shard_index,
         ));
     }
@@ -127,6 +135,11 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
             // Clients need the longer time to find the leader again.
             let is_stopping = stopped_member != StoppedMember::None;
             sleep(Duration::from_millis(if is_stopping { 4500 } else { 1000 })).await;
+            let repairs = start_repairs(&clients, repairers);
+            let wave_initial_count = count_requests();
+            if !repairs.is_empty() {
+                sleep(Duration::from_millis(REMOVAL_PERIOD_MILLISECONDS * 2 / 3)).await;
+            }
             let mut stopped = None;
             if let Some(etcd) = etcd.as_ref().filter(|_| is_stopping) {
                 let offset = usize::from(stopped_member == StoppedMember::Follower);
@@ -141,19 +154,51 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
             stopped.map(|(etcd, index)| etcd.continue_member(index)).transpose()?;
             latencies.extend(results.iter().map(|(_, latency)| *latency));
             claimants = results.into_iter().map(|(claimant, _)| claimant).collect();
+            let removal_latencies: Vec<_>;
+            (repairers, removal_latencies) = repairs.join_all().await.into_iter().unzip();
+            if !repairers.is_empty() {
+                let count = count_requests() - wave_initial_count;
+                println!("removals: {}, {count} requests", format_percentiles(removal_latencies));
+            }
         }
-        latencies.sort();
-        let [p50, p99, maximum] =
-            [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
         println!(
-            "stopped {stopped_member:?}: p50 {p50:.1?}, p99 {p99:.1?}, max {maximum:.1?}, \
-             {} requests a burst, {} terms",
+            "stopped {stopped_member:?}: {}, {} requests a burst, {} terms",
+            format_percentiles(latencies),
             request_count / arguments.trial_count as u64,
             find_term().await? - initial_term
         );
     }
     background_tasks.shutdown().await;
     Ok(())
+}
+
+fn format_percentiles(mut latencies: Vec<Duration>) -> String {
+    latencies.sort();
+    let [p50, p99, maximum] =
+        [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+    format!("p50 {p50:.1?}, p99 {p99:.1?}, max {maximum:.1?}")
+}
+
+/// Removes a follower of each match, adds another after a copy, and writes the status. Each task returns
+/// the latency of its removal.
+fn start_repairs(clients: &[Arbiter], repairers: Vec<Claimant>) -> JoinSet<(Claimant, Duration)> {
+    let repair_match = |(client_index, Versioned { value: mut record, mut revision }): Claimant| {
+        let arbiter = clients[client_index].create_advisory_client();
+        async move {
+            let mut latencies = Vec::new();
+            for delays in [0..REMOVAL_PERIOD_MILLISECONDS, 200..STATUS_DELAY.as_millis() as u64] {
+                sleep(draw_milliseconds(delays)).await;
+                let started_at = Instant::now();
+                record.further_followers[1].replica.0 = fastrand::u64(..);
+                revision = swap_record(&arbiter, revision, &record).await.revision;
+                latencies.push(started_at.elapsed());
+            }
+            sleep(STATUS_DELAY / 2).await;
+            write_status(&arbiter, &record).await;
+            ((client_index, Versioned { value: record, revision }), latencies[0])
+        }
+    };
+    repairers.into_iter().map(repair_match).collect()
 }
 
 /// Makes the clusters at `urls` the shards of a new arbiter, and returns its configuration.
@@ -183,10 +228,11 @@ fn get_shard_index(arguments: &RackLossArguments, client_index: usize) -> u8 {
     (client_index % arguments.etcd.len().max(1)) as u8
 }
 
-/// Stores all matches, and returns the random ones that the bursts claim.
+/// Stores all matches, and returns the random ones that the bursts and the repairs claim.
 async fn create_matches(clients: &[Arbiter], arguments: &RackLossArguments) -> Vec<Claimant> {
     let mut claimants = Vec::new();
-    let mut indexes: Vec<_> = (0..arguments.match_count.max(arguments.claim_count)).collect();
+    let claimant_count = arguments.claim_count + arguments.repair_count;
+    let mut indexes: Vec<_> = (0..arguments.match_count.max(claimant_count)).collect();
     fastrand::shuffle(&mut indexes);
     for indexes in indexes.chunks(500) {
         let mut creations = JoinSet::new();
@@ -204,7 +250,7 @@ async fn create_matches(clients: &[Arbiter], arguments: &RackLossArguments) -> V
         }
         claimants.extend(creations.join_all().await);
     }
-    claimants.truncate(arguments.claim_count);
+    claimants.truncate(claimant_count);
     claimants
 }
 
@@ -272,7 +318,6 @@ async fn write_status(arbiter: &Arbiter, record: &MatchRecord) {
         unreachable_ports: Vec::new(),
         overload: None,
         second_spare_host: None,
-        former_spare_hosts: Vec::new(),
     };
     retry_call(|| arbiter.compare_and_swap(name, expected, &status)).await;
 }

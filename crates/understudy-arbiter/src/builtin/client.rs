@@ -9,7 +9,7 @@ use tokio::net::UnixStream;
 use understudy_protocol::ids::Revision;
 
 use super::wire::{Connection, Request, Response, SocketAlias, receive_message, send_message};
-use crate::content::{CONTENT_KEY, Guard};
+use crate::guard::{CONTENT_KEY, Guard};
 use crate::request::{
     Batch, BatchResult, Condition, Entry, Outcome, Rejection, Scan, ScanResult, Transaction,
 };

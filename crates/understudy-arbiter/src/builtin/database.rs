@@ -7,7 +7,7 @@ use rusqlite::{Connection, OptionalExtension, Row, params};
 use understudy_protocol::ids::Revision;
 
 use super::wire::{Request, Response};
-use crate::content::CONTENT_KEY;
+use crate::guard::CONTENT_KEY;
 use crate::request::{
     Batch, BatchResult, Condition, Entry, Outcome, Scan, ScanResult, Selection, Transaction, Write,
 };

@@ -15,9 +15,8 @@ use understudy_protocol::records::{MatchRecord, StoredRecord};
 
 use super::database::Database;
 use super::wire::{Connection, Request, Response, SocketAlias, receive_message, send_message};
-use crate::content::WITNESS_KEY_PREFIX;
-use crate::request::Write;
-use crate::store::PROBE_KEY;
+use crate::guard::WITNESS_KEY_PREFIX;
+use crate::request::{PROBE_KEY, Write};
 
 /// The capacity of the request queue, and the largest commit group. A connection that finds the
 /// queue full waits.

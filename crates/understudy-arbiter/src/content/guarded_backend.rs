@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
-use super::{CONTENT_KEY, Content, ContentRecord, ContentTracker};
+use super::{Content, ContentRecord, ContentTracker};
 use crate::backend::Backend;
+use crate::guard::CONTENT_KEY;
 use crate::request::{
     Batch, BatchResult, Outcome, Rejection, Scan, ScanResult, Selection, Transaction,
 };
@@ -91,7 +92,7 @@ impl GuardedBackend {
     }
 
     /// Finds or creates the content that follows `failed`, or the first one of this client.
-    async fn replace_content(&self, failed: Option<&Content>) -> Result<(), Rejection> {
+    pub(crate) async fn replace_content(&self, failed: Option<&Content>) -> Result<(), Rejection> {
         let tracker = &self.tracker;
         let _update = tracker.update_lock.lock().await;
         if tracker.get_content().as_ref().map(Arc::as_ptr) != failed.map(std::ptr::from_ref) {

@@ -25,30 +25,12 @@ use understudy_protocol::records::StoredRecord;
 use understudy_protocol::time::WallTime;
 
 pub(crate) use self::guarded_backend::GuardedBackend;
+use crate::guard::{CONTENT_KEY, ClientIdentity, Guard, WITNESS_KEY_PREFIX};
 use crate::request::{Condition, Entry};
-
-pub(crate) const CONTENT_KEY: &str = "content";
-pub(crate) const WITNESS_KEY_PREFIX: &str = "witnesses/";
 
 /// The distance between the highest revision that a client knows and the next base. It covers the lost
 /// revisions that the client has not seen.
 const BASE_MARGIN: u64 = 1 << 32;
-
-/// What distinguishes the client of an agent from the others.
-#[derive(Debug, Clone)]
-pub struct ClientIdentity {
-    /// The name of the host. With it, the client detects the loss of any of its writes.
-    pub host_name: Option<String>,
-    /// A number that only the clients of this fleet know. They follow their endpoints to another etcd
-    /// cluster once one of them has stored it there.
-    pub fleet_id: u128,
-}
-
-impl ClientIdentity {
-    pub(crate) fn format_fleet_key(&self) -> String {
-        format!("fleets/{:032x}", self.fleet_id)
-    }
-}
 
 /// The value of [`CONTENT_KEY`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -72,27 +54,6 @@ impl ContentRecord {
             base_revision: (now.0 / 1000).max(lost_revision.unwrap_or(0) + BASE_MARGIN),
             lost_at: lost_revision.map(|_| now),
         }
-    }
-}
-
-/// The conditions under which a store executes a request. Its revisions have no base.
-pub(crate) struct Guard {
-    /// The value that [`CONTENT_KEY`] must have.
-    pub content_value: Vec<u8>,
-    /// The revision of that value. A store that was emptied can give it to another one.
-    pub content_revision: Revision,
-    pub witness_key: Option<String>,
-    witness_revision: AtomicU64,
-}
-
-impl Guard {
-    /// Returns the least revision that `witness_key` must have. A backend reads it for each transmission.
-    pub(crate) fn get_witness_revision(&self) -> Revision {
-        Revision(self.witness_revision.load(Ordering::Acquire))
-    }
-
-    pub(crate) fn record_witness_write(&self, revision: Revision) {
-        self.witness_revision.fetch_max(revision.0, Ordering::AcqRel);
     }
 }
 

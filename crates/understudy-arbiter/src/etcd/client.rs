@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use understudy_protocol::ids::Revision;
 
 use super::cluster::{Cluster, Target};
-use super::expiry::{Expiry, RenewalHistory};
+use super::expiry::{Expiry, NO_LEASE, RenewalHistory};
 use super::member::create_members;
 use super::messages::{
     COMPARE_RESULT_EQUAL, COMPARE_RESULT_GREATER, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD,
@@ -15,17 +15,14 @@ use super::messages::{
     TxnRequest,
 };
 use crate::TlsFiles;
-use crate::content::{CONTENT_KEY, Guard};
 use crate::error::ArbiterError;
+use crate::guard::{CONTENT_KEY, Guard};
 use crate::request::{
     Batch, BatchResult, Condition, Entry, Outcome, Rejection, Scan, ScanResult, Selection,
     Transaction, Write,
 };
 
 const MAX_KEY_PREFIX_BYTES: usize = 256;
-
-/// The lease of a key that does not expire.
-pub(super) const NO_LEASE: i64 = 0;
 
 pub(crate) struct EtcdClient {
     cluster: Cluster,

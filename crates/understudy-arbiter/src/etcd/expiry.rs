@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use understudy_protocol::ids::Revision;
 
-use super::client::NO_LEASE;
 use super::messages::KeyValue;
+
+/// The lease of a key that does not expire.
+pub(super) const NO_LEASE: i64 = 0;
 
 /// The number of renewals of this client that another one must have missed. At the interval of an agent
 /// they span about its time to live, so an outage does not shorten the time that is left after it.

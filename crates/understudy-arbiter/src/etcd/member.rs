@@ -21,6 +21,7 @@ use tower::ServiceExt;
 use understudy_protocol::sink::BASE_SEGMENT_BYTES;
 
 use super::messages::{Method, StatusRequest};
+use super::stream::MonitoredStream;
 use crate::TlsFiles;
 use crate::error::ArbiterError;
 
@@ -98,7 +99,7 @@ async fn read_pem(path: &Path) -> Result<String, ArbiterError> {
 
 /// Connects to the first address of the member at `uri` that answers. It fails if the lost connection
 /// `was_verified`, since the waiting request may be a write, and the address may have a new owner.
-async fn connect_member(uri: Uri, was_verified: bool) -> io::Result<TokioIo<TcpStream>> {
+async fn connect_member(uri: Uri, was_verified: bool) -> io::Result<TokioIo<MonitoredStream>> {
     if was_verified {
         return Err(io::Error::other("the connection was closed"));
     }
@@ -107,7 +108,7 @@ async fn connect_member(uri: Uri, was_verified: bool) -> io::Result<TokioIo<TcpS
     let mut last_error = io::Error::other(format!("host {host:?} has no address"));
     for address in lookup_host((host, port)).await? {
         match connect_socket(address).await {
-            Ok(stream) => return Ok(TokioIo::new(stream)),
+            Ok(stream) => return Ok(TokioIo::new(stream.into())),
             Err(error) => last_error = error,
         }
     }

@@ -10,6 +10,7 @@ mod member;
 mod messages;
 mod route;
 mod status;
+mod stream;
 
 pub(crate) use client::EtcdClient;
 pub(crate) use identity::{find_cluster_mismatch, find_peer_url};

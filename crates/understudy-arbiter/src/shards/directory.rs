@@ -18,8 +18,8 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::time::WallTime;
 
 use super::{Shards, join_revision, split_revision};
-use crate::content::CONTENT_KEY;
 use crate::error::ArbiterError;
+use crate::guard::CONTENT_KEY;
 use crate::removals::has_removal_since;
 use crate::request::{Condition, Entry, Outcome, Scan, Selection};
 use crate::store::{Call, Queue, create_write};

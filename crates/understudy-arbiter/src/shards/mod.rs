@@ -16,12 +16,18 @@ use self::table::{KnownShards, ShardTable, read_root_id};
 use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::Arbiter;
-use crate::content::{ClientIdentity, Content, ContentTracker};
+use crate::content::{Content, ContentTracker};
 use crate::error::ArbiterError;
-use crate::store::{Call, PROBE_KEY, Queue, Store};
+use crate::guard::ClientIdentity;
+use crate::request::PROBE_KEY;
+use crate::store::{Call, Queue, Store};
 
 /// The largest number of shards, including the root.
 pub const MAX_SHARD_COUNT: usize = 16;
+
+/// With this many shards, the root gets no new match while another shard answers. It serves the statuses,
+/// events and listings of the whole fleet, behind which its claims took four times as long as those of the others.
+const MIN_SHARD_COUNT_WITHOUT_ROOT: usize = 4;
 
 /// The mean time between reads of the shard table.
 const TABLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -162,6 +168,17 @@ impl Shards {
     }
 }
 
+/// Each eligible shard has an equal, contiguous range of positions, and the next one takes that of one
+/// that does not answer. The root is the last resort.
+fn select_shard(shard_count: usize, position: f64, is_answering: impl Fn(u8) -> bool) -> u8 {
+    let skipped_count = usize::from(shard_count >= MIN_SHARD_COUNT_WITHOUT_ROOT);
+    let eligible_count = shard_count - skipped_count;
+    let first_offset = (position * eligible_count as f64) as usize;
+    let offsets = first_offset..first_offset + eligible_count;
+    let mut indexes = offsets.map(|offset| (skipped_count + offset % eligible_count) as u8);
+    indexes.find(|&index| is_answering(index)).unwrap_or(0)
+}
+
 /// Replaces `elements[index]`, or appends if `index` is the length.
 fn set_element<T>(elements: &mut Vec<T>, index: usize, element: T) {
     match elements.get_mut(index) {
@@ -176,16 +193,6 @@ impl Arbiter {
     pub fn is_answering(&self, shard_index: u8) -> bool {
         let availability = self.shards.availabilities.get(usize::from(shard_index));
         availability.is_some_and(|availability| !availability.get_remaining_validity().is_zero())
-    }
-
-    /// Returns whether a shard accepts a write. Callers share a probe that is in flight,
-    /// if it was sent at most `max_age` ago.
-    pub async fn probe_write(&self, shard_index: u8, max_age: Duration) -> bool {
-        match self.shards.get_store(Call::new(Queue::Reads), shard_index).await {
-            Ok(store) => store.probe_write(max_age).await,
-            // The reads of the caller report this error.
-            Err(_) => false,
-        }
     }
 
     /// Returns whether a known shard has etcd's alarm `NOSPACE`, under which it answers reads and refuses
@@ -222,20 +229,23 @@ impl Arbiter {
         self.shards.get_store(Call::new(Queue::Reads), shard_index).await.map(drop)
     }
 
-    /// Adapts the batches of claims to a fleet of `host_count` hosts, which the known shards share.
+    /// Adapts the batches to a fleet of `host_count` hosts, which the known shards share.
     pub fn set_host_count(&self, host_count: usize) {
         let stores = self.shards.stores.borrow();
-        stores.iter().for_each(|store| store.set_client_count(host_count.div_ceil(stores.len())));
+        let client_count = host_count.div_ceil(stores.len());
+        // The root has the statuses of all matches.
+        for (index, store) in stores.iter().enumerate() {
+            store.set_client_counts(
+                client_count,
+                if index == 0 { host_count } else { client_count },
+            );
+        }
     }
 
-    /// Returns the shard for a new record at `position`, which is between 0 and 1. Each shard has an
-    /// equal, contiguous range of positions, and the next shard takes that of one that does not answer.
+    /// Returns the shard for a new record at `position`, which is between 0 and 1.
     pub fn choose_shard(&self, position: f64) -> u8 {
         let shard_count = self.shards.stores.borrow().len();
-        let first_index = (position * shard_count as f64) as usize;
-        let mut indexes =
-            (0..shard_count).map(|offset| ((first_index + offset) % shard_count) as u8);
-        indexes.find(|&index| self.is_answering(index)).unwrap_or(0)
+        select_shard(shard_count, position, |index| self.is_answering(index))
     }
 
     /// Follows the shard table, and probes each shard that has no other traffic. It never returns.
@@ -261,5 +271,23 @@ impl Arbiter {
             }
         };
         tokio::join!(poll_table, probe_stores);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selects_the_root_of_four_shards_only_if_no_other_answers() {
+        let select_shards = |shard_count, answering_indexes: &[u8]| {
+            [0.0, 0.5, 0.99].map(|position| {
+                select_shard(shard_count, position, |index| answering_indexes.contains(&index))
+            })
+        };
+        assert_eq!(select_shards(3, &[0, 1, 2]), [0, 1, 2]);
+        assert_eq!(select_shards(4, &[0, 1, 2, 3]), [1, 2, 3]);
+        assert_eq!(select_shards(4, &[0, 1, 2]), [1, 2, 1]);
+        assert_eq!(select_shards(4, &[0]), [0, 0, 0]);
     }
 }

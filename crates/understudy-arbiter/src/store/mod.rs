@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twox_hash::XxHash3_64;
 use understudy_protocol::ids::Revision;
@@ -22,26 +22,27 @@ use understudy_protocol::ids::Revision;
 use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::backend::Backend;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, Pace};
 use crate::content::{Content, ContentTracker, GuardedBackend};
 use crate::error::ArbiterError;
-use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
-
-/// The time after which a call, or one page of a listing, fails as unavailable.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::request::{
+    Batch, CALL_TIMEOUT, Condition, Entry, Outcome, PROBE_KEY, Scan, ScanResult, Transaction, Write,
+};
 
 /// The number of fence keys. It is part of the stored format.
 const FENCE_COUNT: u64 = 4096;
 
-/// The key that probes read and write. Its value is empty, so its writes need no condition.
-pub(crate) const PROBE_KEY: &str = "probe";
-
 /// Further scans wait for a slot until their timeout.
 const MAX_SCANS_IN_FLIGHT: usize = 2;
 
-/// With up to this many clients, a late claim gains from a request of its own. With more, the number of
-/// requests after the loss of a rack decides the latency of all claims.
-const MAX_URGENT_CLIENT_COUNT: usize = 100;
+/// The hosts for which one etcd cluster suffices. With up to this many, a late claim gains from a request of
+/// its own. With more, the number of requests after the loss of a rack decides the latency of all claims.
+pub const MAX_HOSTS_PER_SHARD: usize = 100;
+
+/// The interval between the advisory batches of a client. A store thus gets at most 1,000 a second from up to
+/// 400 clients, however many matches are repaired, and has time left for takeovers.
+const ADVISORY_INTERVAL_PER_CLIENT: Duration = Duration::from_millis(1);
+const MAX_ADVISORY_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The longest wait of a call that yields to claims.
 const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
@@ -67,8 +68,8 @@ pub(crate) enum Queue {
     Advisory,
     /// Puts and deletes.
     Background,
-    /// Write probes.
-    WriteProbes,
+    /// The transactions that a request waits for.
+    Transactions,
 }
 
 /// The settings that the requests of one call share.
@@ -80,20 +81,11 @@ pub(crate) struct Call {
     pub time_to_live: Option<Duration>,
 }
 
-/// A write probe that has ended.
-struct WriteProbe {
-    sent_at: Instant,
-    ended_at: Instant,
-    is_stored: bool,
-}
-
 /// A client of one store.
 pub(crate) struct Store {
     backend: Arc<GuardedBackend>,
     /// Indexed by [`Queue`].
     batchers: [Batcher; 5],
-    /// Locked while a write probe is in flight. Each replica adds at most one waiter.
-    latest_write_probe: Mutex<Option<WriteProbe>>,
     scan_slots: Semaphore,
     availability: Arc<Availability>,
     client_count: AtomicUsize,
@@ -115,10 +107,12 @@ impl Store {
     ) -> Result<Self, ArbiterError> {
         let backend = Backend::connect_backend(config, tracker.get_identity()).await?;
         let backend = Arc::new(GuardedBackend::new(backend, tracker));
+        let batchers = std::array::from_fn(|_| Batcher::start_batcher(backend.clone()));
+        batchers[Queue::Transactions as usize]
+            .set_pace(Pace { is_urgent: true, ..Pace::default() });
         Ok(Self {
-            batchers: std::array::from_fn(|_| Batcher::start_batcher(backend.clone())),
+            batchers,
             backend,
-            latest_write_probe: Mutex::default(),
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             availability,
             client_count: AtomicUsize::new(0),
@@ -133,10 +127,14 @@ impl Store {
         self.backend.count_etcd_requests()
     }
 
-    /// Sets the number of clients that send claims to this store.
-    pub(crate) fn set_client_count(&self, client_count: usize) {
+    /// Sets the number of clients that send claims to this store, and of those that send advisory calls.
+    pub(crate) fn set_client_counts(&self, client_count: usize, advisory_client_count: usize) {
         self.client_count.store(client_count, Ordering::Relaxed);
-        self.batchers[Queue::Claims as usize].set_urgent(client_count <= MAX_URGENT_CLIENT_COUNT);
+        let is_urgent = client_count <= MAX_HOSTS_PER_SHARD;
+        self.batchers[Queue::Claims as usize].set_pace(Pace { is_urgent, ..Pace::default() });
+        let min_interval = (ADVISORY_INTERVAL_PER_CLIENT * advisory_client_count as u32)
+            .min(MAX_ADVISORY_INTERVAL);
+        self.batchers[Queue::Advisory as usize].set_pace(Pace { min_interval, ..Pace::default() });
     }
 
     /// Returns a revision that the store has reached.
@@ -167,8 +165,9 @@ impl Store {
                 .clamp(MIN_WITNESS_INTERVAL, MAX_WITNESS_INTERVAL);
             sleep(interval.mul_f64(0.8 + 0.4 * fastrand::f64())).await;
             self.yield_to_claims().await;
+            let write = Transaction::create_put(PROBE_KEY, Vec::new());
             // The calls that need the store report its failure.
-            _ = self.execute_transaction(Call::new(Queue::Background), create_write_probe()).await;
+            _ = self.execute_transaction(Call::new(Queue::Background), write).await;
         }
     }
 
@@ -208,27 +207,16 @@ impl Store {
         Ok(())
     }
 
-    /// Returns whether the store accepts a write. Shares a probe in flight that is at most `max_age` old.
-    pub(crate) async fn probe_write(&self, max_age: Duration) -> bool {
-        let requested_at = Instant::now();
-        let mut latest = self.latest_write_probe.lock().await;
-        if let Some(probe) = &*latest
-            && probe.ended_at > requested_at
-            && requested_at.saturating_duration_since(probe.sent_at) <= max_age
-        {
-            return probe.is_stored;
-        }
-        let sent_at = Instant::now();
-        let probe = async {
-            self.wait_for_loss_detection().await?;
-            self.execute_transaction(Call::new(Queue::WriteProbes), create_write_probe()).await
+    /// Replaces the content that has issued `revision`, since the store lacks that write.
+    pub(crate) async fn report_lost_write(&self, revision: Revision) -> Result<(), ArbiterError> {
+        let Some(content) = self.find_content().filter(|it| it.contains_revision(revision)) else {
+            return Ok(());
         };
-        let result = probe.await;
-        let is_stored = result
-            .inspect_err(|error| tracing::warn!(%error, "arbiter write probe failed"))
-            .is_ok();
-        *latest = Some(WriteProbe { sent_at, ended_at: Instant::now(), is_stored });
-        is_stored
+        self.run_until_deadline(Instant::now() + CALL_TIMEOUT, async {
+            let result = self.backend.replace_content(Some(&content)).await;
+            result.map_err(|rejection| ArbiterError::Rejected(rejection.0))
+        })
+        .await
     }
 
     /// Returns the entry of `key`. The read is linearizable.
@@ -299,10 +287,6 @@ impl Store {
             )))
         })
     }
-}
-
-fn create_write_probe() -> Transaction {
-    Transaction::create_put(PROBE_KEY, Vec::new())
 }
 
 /// Returns the key that each delete of `key` writes.

@@ -1,13 +1,17 @@
 //! Restarts, permissions and misbehaving clients of the built-in server.
 
+use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use understudy_arbiter::{ArbiterError, serve_builtin};
+use understudy_arbiter::{Arbiter, ArbiterError, serve_builtin};
+use understudy_protocol::arbiter_config::ArbiterConfig;
 
 use crate::race::Race;
 use crate::support::*;
@@ -43,19 +47,67 @@ async fn reports_outage_and_bounds_queue() {
     assert_eq!(read_claim(&arbiter, "m").await, None);
 }
 
-/// Each request in flight has its own connection. The clock advances only when no task can run.
+/// Each request in flight has its own connection. The clock then advances only when no task can run.
+async fn connect_to_silent_server() -> (Arbiter, UnixListener, TempDir) {
+    let (server, directory) = (BuiltinServer::start_server().await, TempDir::new().unwrap());
+    let [socket_path, server_path] = ["silent", "server"].map(|name| directory.path().join(name));
+    symlink(&server.socket_path, &server_path).unwrap();
+    let silent_server = UnixListener::bind(&socket_path).unwrap();
+    // A client sends no claim before it has read the identity of the content, so its first requests are
+    // relayed. A shutdown ends those connections even if a forked process has their descriptors.
+    let (mut relays, mut relayed_connections) = (JoinSet::new(), Vec::new());
+    let relay_connections = async {
+        loop {
+            let mut client = silent_server.accept().await.unwrap().0;
+            relayed_connections.push(client.as_fd().try_clone_to_owned().unwrap());
+            let mut upstream = UnixStream::connect(&server_path).await.unwrap();
+            relays.spawn(async move { copy_bidirectional(&mut client, &mut upstream).await });
+        }
+    };
+    let read_identity = async {
+        let arbiter = connect_client(&ArbiterConfig::Builtin { socket_path }).await;
+        assert_eq!(read_claim(&arbiter, "a").await, None);
+        arbiter
+    };
+    let arbiter = tokio::select! {
+        arbiter = read_identity => arbiter,
+        () = relay_connections => unreachable!("the loop has no end"),
+    };
+    for connection in relayed_connections {
+        _ = std::os::unix::net::UnixStream::from(connection).shutdown(Shutdown::Both);
+    }
+    tokio::time::pause();
+    (arbiter, silent_server, directory)
+}
+
+#[tokio::test]
+async fn a_background_claim_waits_for_an_urgent_one_and_delays_none() {
+    for (is_first_urgent, expected_count) in [(false, 2), (true, 1)] {
+        let (arbiter, silent_server, _directory) = connect_to_silent_server().await;
+        arbiter.set_host_count(400);
+        let (mut claims, mut connections) = (JoinSet::new(), Vec::new());
+        for (name, is_urgent) in [("a", is_first_urgent), ("b", !is_first_urgent)] {
+            let (arbiter, claim) = (arbiter.clone(), create_claim(1, name));
+            claims.spawn(async move {
+                match is_urgent {
+                    true => arbiter.compare_and_swap(name, ABSENT, &claim).await,
+                    false => arbiter.swap_in_background(name, ABSENT, &claim).await,
+                }
+            });
+            while let Ok(result) = timeout(Duration::from_millis(50), silent_server.accept()).await
+            {
+                connections.push(result.unwrap());
+            }
+        }
+        assert_eq!(connections.len(), expected_count, "is_first_urgent={is_first_urgent}");
+        tokio::time::resume();
+    }
+}
+
 #[tokio::test]
 async fn sends_a_late_claim_in_a_second_request_only_in_a_small_fleet() {
     for (host_count, expected_count) in [(100, 2), (101, 1)] {
-        // A client sends no claim before it has read the identity of the content.
-        let mut server = BuiltinServer::start_server().await;
-        let arbiter = connect_client(&server.get_config()).await;
-        assert_eq!(read_claim(&arbiter, "a").await, None);
-        server.stop_task().await;
-        let directory = tempfile::tempdir().unwrap();
-        let silent_server = UnixListener::bind(directory.path().join("socket")).unwrap();
-        std::fs::rename(directory.path().join("socket"), &server.socket_path).unwrap();
-        tokio::time::pause();
+        let (arbiter, silent_server, _directory) = connect_to_silent_server().await;
         arbiter.set_host_count(host_count);
         let (mut claims, mut connections) = (JoinSet::new(), Vec::new());
         for name in ["a", "b", "c"] {

@@ -172,7 +172,7 @@ async fn lists_records_across_pages(config: &ArbiterConfig) {
         [("0010", ["0011", "0012"], true), ("8997", ["8998", "8999"], false)]
     {
         let start_after = Some(start_after.to_owned());
-        let list = list_claims(ListOptions { start_after, limit: Some(2), changed_since: None });
+        let list = list_claims(ListOptions { start_after, limit: Some(2), ..Default::default() });
         let list = list.await;
         assert_eq!(get_names(&list), expected_names);
         assert_eq!(list.has_more, has_more);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use understudy_arbiter::{
-    Arbiter, ArbiterConfig, ArbiterError, ClientIdentity, CreationCondition, ListOptions, Versioned,
+    Arbiter, ArbiterConfig, ArbiterError, ClientIdentity, CreationCondition, ListOptions,
+    RecordEvidence, Versioned,
 };
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, Revision};
@@ -100,6 +101,11 @@ async fn restore_record(
 
 async fn is_removed(arbiter: &Arbiter, known: &Versioned<MatchRecord>) -> bool {
     retry_call(|| arbiter.is_match_removed(&known.value.descriptor, known.revision)).await
+}
+
+async fn read_evidence(arbiter: &Arbiter, known: Revision) -> RecordEvidence {
+    let (descriptor, stored) = (create_record(1).descriptor, read_record(arbiter).await);
+    retry_call(|| arbiter.evaluate_match_record(&descriptor, known, stored.clone())).await
 }
 
 /// Lets a new agent write until the store is far beyond every revision that it has had.
@@ -268,6 +274,57 @@ async fn an_undetected_loss_of_a_creation_is_no_removal() {
 }
 
 #[tokio::test]
+async fn a_replica_detects_the_loss_of_a_write_of_another_host() {
+    check_backends(async |mut server| {
+        let config = server.get_config();
+        let (primary, follower) =
+            (connect_agent(&config, "a").await, connect_agent(&config, "b").await);
+        let first = swap_record(&primary, ABSENT, &create_record(1)).await.unwrap();
+        assert_eq!(
+            read_evidence(&follower, first.revision).await,
+            RecordEvidence::Found(first.clone().into())
+        );
+        let data = server.back_up_data().await;
+        let second = swap_record(&primary, first.revision, &create_record(2)).await.unwrap();
+        server.replace_data(Some(data.path())).await;
+        let late = advance_revisions(&config).await;
+        assert_eq!(read_record(&follower).await, Some(first));
+
+        let RecordEvidence::Lost(content) = read_evidence(&follower, second.revision).await else {
+            panic!("the rollback is undetected");
+        };
+        assert!(content > second.revision && read_record(&late).await.unwrap().value.is_unverified);
+        // Neither a repetition nor a new generation that is not stored yet is a further loss.
+        for known in [second.revision, content] {
+            assert_eq!(read_evidence(&follower, known).await, RecordEvidence::Lost(content));
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_new_generation_never_replaces_an_end_and_a_namesake_does_not_remove_it() {
+    let mut server = Server::Builtin(BuiltinServer::start_server().await);
+    let agent = connect_agent(&server.get_config(), "a").await;
+    let first = swap_record(&agent, ABSENT, &create_record(1)).await.unwrap();
+    server.replace_data(None).await;
+    let RecordEvidence::Lost(content) = read_evidence(&agent, first.revision).await else {
+        panic!("the loss is undetected");
+    };
+    let mut namesake = create_record(1);
+    namesake.descriptor.id = MatchId(2);
+    let stored = swap_record(&agent, ABSENT, &namesake).await.unwrap();
+    assert!(retry_call(|| agent.remove_record::<MatchRecord>("duel", stored.revision)).await);
+    assert_eq!(read_evidence(&agent, content).await, RecordEvidence::Lost(content));
+
+    let end = first.value.create_loss("test".into(), WallTime(0));
+    let end = restore_record(&agent, first.revision, &end).await.unwrap();
+    let generation = create_record(1 + (1 << 28));
+    assert_eq!(restore_record(&agent, content, &generation).await.as_ref(), Some(&end));
+    assert_eq!(read_evidence(&agent, content).await, RecordEvidence::Found(end.into()));
+}
+
+#[tokio::test]
 async fn an_operator_accepts_a_reported_record_and_gives_up_an_unreported_one() {
     let mut server = Server::Builtin(BuiltinServer::start_server().await);
     let agent = connect_agent(&server.get_config(), "a").await;
@@ -293,7 +350,7 @@ async fn an_operator_accepts_a_reported_record_and_gives_up_an_unreported_one() 
     for (_, stored) in operator.list_records(ListOptions::default()).await.unwrap().records {
         decisions.push(operator.accept_unverified_record(stored).await.unwrap().unwrap());
     }
-    assert_eq!(decisions[0], first.value);
+    assert_eq!(decisions[0], create_record(1 + (2 << 28)));
     assert!(decisions[1].end.is_some() && decisions[1].epoch == Epoch(2), "{decisions:?}");
 }
 

@@ -239,6 +239,31 @@ async fn sends_few_requests_to_members_that_do_not_answer() {
     assert!(request_count <= 2 * 6 + 3, "{request_count} requests");
 }
 
+#[tokio::test]
+async fn advisory_calls_of_a_large_fleet_share_few_requests() {
+    let etcd = start_etcd().await;
+    let arbiter = connect_client(&etcd.get_config()).await;
+    put_claim(&arbiter, "m", &create_claim(1, "a")).await;
+    arbiter.set_host_count(400);
+    let count_requests =
+        || etcd.get_endpoints().iter().map(|it| count_transactions(it)).sum::<u64>();
+    let (initial_count, started_at) = (count_requests(), std::time::Instant::now());
+    let mut reads = tokio::task::JoinSet::new();
+    for _ in 0..100 {
+        let client = arbiter.create_advisory_client();
+        reads.spawn(async move { client.get_record::<Claim>("m").await });
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(reads.join_all().await.iter().any(|result| matches!(result, Ok(Some(_)))));
+    // After the first four, one batch leaves every 400 ms. A slow one is checked at two members, and resent.
+    let batch_count = 4 + started_at.elapsed().as_millis() as u64 / 400;
+    let request_count = count_requests() - initial_count;
+    assert!(
+        request_count <= 6 * batch_count,
+        "{request_count} requests in {batch_count} intervals"
+    );
+}
+
 /// Returns the number of transactions that clients have sent to the member at `endpoint`.
 fn count_transactions(endpoint: &str) -> u64 {
     let mut stream = TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
@@ -367,13 +392,10 @@ async fn refuses_half_of_the_endpoints_if_their_cluster_does_not_list_the_others
     wait_until_async(names_cause, TIMEOUT).await;
 }
 
-/// A known failure; see `journal/bugs/QE4-stalled-etcd-connection.md`.
 #[tokio::test]
-#[should_panic(expected = "QE4")]
 async fn replaces_a_connection_whose_responses_wait_for_a_lost_segment() {
     if !enter_network_namespace() {
-        // The run in the namespace has passed, so it has panicked. Without `should_panic`, return here.
-        panic!("QE4: the run in the namespace has failed as expected");
+        return;
     }
     let etcd = start_etcd().await;
     let ArbiterConfig::Etcd { endpoints, .. } = etcd.get_config() else { unreachable!() };
@@ -390,5 +412,5 @@ async fn replaces_a_connection_whose_responses_wait_for_a_lost_segment() {
             return;
         }
     }
-    panic!("QE4: short responses wait behind the long one");
+    panic!("short responses wait behind the long one");
 }

@@ -8,4 +8,5 @@ mod race;
 mod refusals;
 mod release_0_2_0;
 mod shards;
+mod shared_scans;
 mod support;

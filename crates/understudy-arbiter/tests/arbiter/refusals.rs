@@ -1,7 +1,5 @@
 //! An etcd that answers reads and refuses writes.
 
-use std::time::Duration;
-
 use understudy_arbiter::{ArbiterError, ListOptions};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 
@@ -30,17 +28,15 @@ async fn a_read_succeeds_in_the_batch_of_a_refused_write() {
 
 /// etcd refuses claims under the alarm from 3.5.33 and 3.6.14 on.
 #[tokio::test]
-async fn under_the_space_alarm_a_write_probe_predicts_the_claim_and_listings_work() {
+async fn under_the_space_alarm_a_refused_claim_names_it_and_listings_work() {
     let etcd = start_member().await;
     let arbiter = connect_client(&etcd.get_config()).await;
     let stored = swap_claim(&arbiter, "m", ABSENT, &create_claim(1, "a")).await.unwrap();
     etcd.raise_space_alarm().unwrap();
-    let is_probe_stored = arbiter.probe_write(0, Duration::ZERO).await;
     let result = arbiter.compare_and_swap("m", stored.revision, &create_claim(2, "a")).await;
-    assert_eq!(is_probe_stored, result.is_ok(), "{result:?}");
-    if let Err(error) = result {
+    if let Err(error) = &result {
         assert!(error.to_string().contains("NOSPACE") && arbiter.has_space_alarm(), "{error}");
     }
     let listing = arbiter.list_records::<Claim>(ListOptions::default()).await.unwrap();
-    assert_eq!(listing.records[0].1.value.epoch, 1 + u64::from(is_probe_stored));
+    assert_eq!(listing.records[0].1.value.epoch, 1 + u64::from(result.is_ok()));
 }

@@ -1,7 +1,5 @@
 //! Records that are spread over several etcd clusters.
 
-use std::time::Duration;
-
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions, Versioned};
@@ -78,7 +76,7 @@ async fn finds_and_lists_the_records_of_all_shards() {
     for limit in [1, 3, 20] {
         let (mut records, mut start_after) = (Vec::new(), None);
         loop {
-            let options = ListOptions { start_after, limit: Some(limit), changed_since: None };
+            let options = ListOptions { start_after, limit: Some(limit), ..Default::default() };
             let page = retry_call(|| reader.list_records::<Sharded>(options.clone())).await;
             assert!(page.records.len() <= limit);
             records.extend(page.records);
@@ -246,15 +244,15 @@ async fn refuses_creation_in_a_shard_from_before_a_removal() {
 }
 
 #[tokio::test]
-async fn probes_and_checks_see_the_outage_of_one_shard() {
+async fn checks_see_the_outage_of_one_shard() {
     let (clusters, arbiter) = start_shards().await;
-    wait_until_async(async || arbiter.probe_write(1, Duration::MAX).await, TIMEOUT).await;
-    retry_call(|| arbiter.check_added_shards()).await;
+    retry_call(|| arbiter.adopt_shards()).await;
     clusters[1].stop_member(0).unwrap();
     wait_until_async(async || arbiter.check_added_shards().await.is_err(), TIMEOUT).await;
-    // The probe that has ended is no evidence. 100 consecutive timeouts would exceed `TIMEOUT`.
-    let probes = join_all((0..100).map(|_| arbiter.probe_write(1, Duration::MAX)));
-    let results = tokio::time::timeout(TIMEOUT, probes).await.unwrap();
-    assert_eq!(results, [false; 100]);
-    wait_until_async(async || arbiter.probe_write(2, Duration::ZERO).await, TIMEOUT).await;
+    wait_until_async(async || !arbiter.is_answering(1), TIMEOUT).await;
+    let record = Sharded { shard_index: 2, epoch: 1 };
+    let stored = retry_call(|| arbiter.compare_and_swap("m", ABSENT, &record)).await.unwrap();
+    let next = Sharded { epoch: 2, ..record };
+    let swapped = retry_call(|| arbiter.swap_in_background("m", stored.revision, &next)).await;
+    assert_eq!(swapped.unwrap().value, next);
 }

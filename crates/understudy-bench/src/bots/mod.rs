@@ -49,6 +49,8 @@ pub struct BotPlan {
     pub is_slow_reader: bool,
     /// Whether the match ends by itself, possibly before the bot has joined.
     pub is_match_finite: bool,
+    /// The time without a first update after which it joins as a new player. Plain UDP can lose the join.
+    pub join_timeout: Option<Duration>,
 }
 
 struct WorkerHandle {

@@ -40,6 +40,8 @@ pub enum Departure {
 pub struct Player {
     link: Link,
     pub history: PlayerHistory,
+    /// When it gives up its join, unless it has had an update.
+    join_deadline: Option<HostTime>,
     /// `None` before the first update and after the last input.
     next_input_at: Option<HostTime>,
     leaves_at: HostTime,
@@ -58,6 +60,7 @@ impl Player {
         let mut player = Self {
             link: Link::open_link(&plan.target, plan.is_impaired, context)?,
             history: PlayerHistory::new(context.random.u32(..)),
+            join_deadline: plan.join_timeout.map(|timeout| context.now + timeout),
             next_input_at: None,
             leaves_at: if plan.is_transient {
                 context.now + session_length
@@ -117,6 +120,10 @@ impl Player {
         {
             self.handle_packet(plan, source, read_wall_time(), &mut packet, context);
         }
+        self.join_deadline.take_if(|_| self.history.get_last_update_time().is_some());
+        if self.join_deadline.is_some_and(|deadline| deadline <= context.now) {
+            self.departure = Some(Departure::Left);
+        }
         self.send_due_inputs(plan, context);
         if self.history.has_last_update() {
             match &mut self.link.protocol {
@@ -133,7 +140,10 @@ impl Player {
             self.reading_pause = None;
             self.deliver_events(plan, read_wall_time(), epoch, context);
         }
-        Ok(self.link.get_next_deadline().into_iter().chain(self.next_input_at).min())
+        Ok([self.link.get_next_deadline(), self.next_input_at, self.join_deadline]
+            .into_iter()
+            .flatten()
+            .min())
     }
 
     fn handle_packet(

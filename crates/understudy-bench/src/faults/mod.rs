@@ -46,7 +46,7 @@ pub enum FaultKind {
     HostDeathOldDisk,
     /// All hosts of a rack die at once.
     RackDeath,
-    /// A second host dies as soon as the matches are protected again, before they are staged.
+    /// A second host dies as soon as the matches are protected again, before they have all copies.
     DoubleDeath,
     /// An agent gets SIGKILL.
     AgentKill,
@@ -84,7 +84,7 @@ pub enum FaultKind {
     HostIsolation,
     /// A host cannot reach other hosts, but reaches players and etcd.
     PeerPartition,
-    /// The two members of a match cannot reach each other.
+    /// The primary and the backup of a match cannot reach each other.
     PairPartition,
     /// A host only sends to other hosts, or only receives from them.
     OneWayPartition,

@@ -19,7 +19,7 @@ use crate::clock::read_wall_time;
 use crate::experiment::Experiment;
 use crate::load::plan::{MatchPlan, format_choice};
 use crate::recording::FailureKind;
-use crate::testbed::{DiskContent, SETTLE_TIMEOUT, Testbed};
+use crate::testbed::{DiskContent, SETTLE_TIMEOUT, Testbed, list_member_hosts};
 use crate::wait::wait_until;
 
 const STALE_SPARE_AGE: Duration = Duration::from_secs(2);
@@ -53,7 +53,8 @@ impl Corruption {
     async fn wait_until_repaired(&self, testbed: &Testbed, info: &MatchInfo) -> Result<()> {
         let check_members = async || {
             let current = testbed.get_client().get_match(&info.name).await?.summary;
-            let is_member = [current.primary, current.backup].contains(&info.spare);
+            let is_member =
+                list_member_hosts(&current).into_iter().any(|it| Some(it) == info.spare.as_ref());
             ensure!(!is_member || !self.is_present(), "match {} has a corrupt member", info.name);
             Ok(())
         };
@@ -156,9 +157,20 @@ pub(super) async fn fail_member(
     experiment.record_fault(description, affected_matches).kind =
         (fault.kind == FaultKind::ReplicaStop).then_some(FailureKind::Hang);
 
+    let host = &experiment.testbed.list_hosts()[host_index].name;
     let check_replaced = async || {
-        let epoch = experiment.testbed.get_client().get_match(&info.name).await?.summary.epoch;
-        ensure!(epoch > info.epoch, "the {role} of match {} has not been replaced", info.name);
+        let current = experiment.testbed.get_client().get_match(&info.name).await?.summary;
+        let replicas = experiment.testbed.get_client().list_replicas(host).await?;
+        let process_id =
+            replicas.iter().filter(|it| it.name == info.name).find_map(|it| it.process_id);
+        let has_new_process = process_id.is_some_and(|id| id.cast_signed() != process.process_id);
+        ensure!(
+            current.epoch > info.epoch
+                || has_new_process
+                || !list_member_hosts(&current).contains(&host),
+            "the {role} of match {} has not been replaced",
+            info.name
+        );
         Ok(())
     };
     wait_until(check_replaced, SETTLE_TIMEOUT).await?;
@@ -194,7 +206,7 @@ pub(super) async fn fail_spare_and_primary(
         (fault.kind == FaultKind::StaleSpare).then_some(FailureKind::Hang);
     experiment.testbed.wait_until_protected().await?;
     spare.send_signal(Signal::CONT)?;
-    // Staged pages are verified in the failover. A replaying spare is named as it is, and then drifts.
+    // Staged pages are verified in the failover. A member is outvoted by its digests.
     let holds_pages =
         |plan: &MatchPlan| plan.name == info.name && plan.spare_mode == SpareMode::Pages;
     if let Some(corruption) = corruption.filter(|_| !fault.plans.iter().any(holds_pages)) {

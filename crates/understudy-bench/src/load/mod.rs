@@ -3,12 +3,13 @@
 pub mod churn;
 pub mod operations;
 pub mod plan;
+pub mod pool;
 pub mod reports;
 pub mod staging;
 pub mod starter;
 pub mod unprotected;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -99,7 +100,7 @@ impl Load {
         self.bots.add_match(plan.name.clone(), plan.plan_bots(targets)).await
     }
 
-    /// Counts one drift of the spare in `info` as injected, if the next epoch makes it the backup.
+    /// Counts one drift of the match in `info` as injected.
     pub fn expect_spare_drift(&mut self, info: &MatchInfo) {
         self.reports.expect_spare_drift(info);
     }
@@ -123,14 +124,18 @@ impl Load {
         Ok(measurements)
     }
 
-    /// Fetches the reports of those of `matches` that have a new epoch. The arbiter keeps only the
-    /// latest reports of a match, so a long run calls this after each fault.
+    /// Fetches the reports of those of `matches` that have a new epoch, or that the latest fault has hit.
+    /// The arbiter keeps only the latest reports of a match, so a long run calls this after each fault.
     pub async fn collect_reports(&mut self, matches: &[MatchInfo]) -> Result<()> {
         let epochs: BTreeMap<&str, u64> =
             matches.iter().map(|info| (info.name.as_str(), info.epoch)).collect();
+        let affected = self.faults.last().into_iter().flat_map(|fault| &fault.affected_matches);
+        let affected_names: BTreeSet<&str> = affected.map(|it| it.name.as_str()).collect();
         self.reports
             .fetch_reports(self.starter.get_client(), |name, known_epoch| {
-                epochs.get(name).is_some_and(|&epoch| epoch > known_epoch)
+                epochs
+                    .get(name)
+                    .is_some_and(|&epoch| epoch > known_epoch || affected_names.contains(name))
             })
             .await
     }

@@ -220,6 +220,7 @@ impl MatchPlan {
                 is_impaired: is_bad && index % 2 == 1,
                 is_slow_reader: is_bad && index == PERMANENT_PLAYER_COUNT,
                 is_match_finite: self.tick_limit.is_some(),
+                join_timeout: None,
             }
         };
         (0..player_count).zip(targets).map(plan_bot).collect()

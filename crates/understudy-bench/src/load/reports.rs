@@ -22,44 +22,42 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 struct AgentReports {
     /// The latest epoch that precedes the load or whose report was collected.
     known_epoch: u64,
+    /// The epoch when the match was added to the load.
+    initial_epoch: u64,
     /// The members when the match was added to the load.
     initial_members: Option<Members>,
     failovers: Vec<Failover>,
-    /// The backups that were replaced for drift.
+    /// The processes that were replaced for drift.
     replacement_count: u32,
     /// The epochs in which the memory of the members differed.
     memory_drift_epochs: BTreeSet<u64>,
-    /// The host of each replaying spare that a fault has corrupted, by the epoch that it could join.
-    corrupt_spares: BTreeMap<u64, String>,
+    /// The number of processes that a fault has corrupted.
+    corruption_count: u32,
 }
 
 impl AgentReports {
-    fn add_details(&mut self, details: MatchDetails) {
-        for failover in details.history {
-            if failover.epoch > self.known_epoch {
-                self.known_epoch = failover.epoch;
-                self.failovers.push(failover);
-            }
-        }
+    fn add_details(&mut self, mut details: MatchDetails) {
+        // A follower is replaced within an epoch, so one epoch can have several reports.
+        details
+            .history
+            .retain(|it| it.epoch >= self.initial_epoch && it.cause != ReconfigurationCause::Start);
+        // A report without measurements may have been replaced since.
+        let first_epoch = details.history.first().map_or(u64::MAX, |first| first.epoch);
+        self.failovers.retain(|it| {
+            !details.history.contains(it) && (it.resumed_seconds > 0.0 || it.epoch < first_epoch)
+        });
+        self.failovers.extend(details.history);
+        self.failovers.sort_by_key(|it| (it.epoch, it.completed_at));
+        self.known_epoch = self.failovers.last().map_or(self.known_epoch, |last| last.epoch);
         self.replacement_count = details.summary.drift_count;
         self.memory_drift_epochs.extend(details.memory_drift_step.map(|_| details.summary.epoch));
     }
 
-    /// Returns the number of drifts that no fault explains, and the number of corrupt backups that
-    /// were replaced. Only the epoch that such a backup began may have drift.
+    /// Returns the number of drifts that no fault explains, and that of the others. Each corruption explains one.
     fn count_drifts(&self) -> (u32, u32) {
-        let find_failover = |epoch| self.failovers.iter().find(|it| it.epoch == epoch);
-        let has_corrupt_backup = |epoch: u64| {
-            find_failover(epoch)
-                .is_some_and(|it| self.corrupt_spares.get(&epoch) == Some(&it.backup))
-        };
-        let is_injected = |failover: &&Failover| {
-            failover.cause == ReconfigurationCause::Drift && has_corrupt_backup(failover.epoch - 1)
-        };
-        let injected_count = self.failovers.iter().filter(is_injected).count() as u32;
-        let memory_drifts = self.memory_drift_epochs.iter().filter(|it| !has_corrupt_backup(**it));
-        let output_drift_count = self.replacement_count.saturating_sub(injected_count);
-        (output_drift_count + memory_drifts.count() as u32, injected_count)
+        let drift_count = self.replacement_count.max(self.memory_drift_epochs.len() as u32);
+        let injected_count = drift_count.min(self.corruption_count);
+        (drift_count - injected_count, injected_count)
     }
 }
 
@@ -68,16 +66,21 @@ impl AgentReports {
 pub struct ReportCollector(BTreeMap<String, AgentReports>);
 
 impl ReportCollector {
-    /// Collects the reports of the match `name` that are later than `epoch`.
+    /// Collects the reports of the match `name` from `epoch` on.
     pub fn add_match(&mut self, name: String, epoch: u64, initial_members: Option<Members>) {
-        let reports = AgentReports { known_epoch: epoch, initial_members, ..Default::default() };
+        let reports = AgentReports {
+            known_epoch: epoch,
+            initial_epoch: epoch,
+            initial_members,
+            ..Default::default()
+        };
         self.0.insert(name, reports);
     }
 
-    /// Notes that a fault has corrupted the replaying spare in `info`.
+    /// Notes that a fault has corrupted a process of the match in `info`.
     pub fn expect_spare_drift(&mut self, info: &MatchInfo) {
-        if let Some((reports, host)) = self.0.get_mut(&info.name).zip(info.spare.clone()) {
-            reports.corrupt_spares.insert(info.epoch + 1, host);
+        if let Some(reports) = self.0.get_mut(&info.name) {
+            reports.corruption_count += 1;
         }
     }
 
@@ -136,44 +139,23 @@ impl ReportCollector {
 
 #[cfg(test)]
 mod tests {
-    use ReconfigurationCause::{Drift, PrimaryLost};
-
     use super::*;
 
-    /// Counts the drifts of a match whose spare on `host-3` was corrupted in epoch 1. `history` has
-    /// the cause and the backup of each later epoch.
-    fn count_drifts(history: &[(ReconfigurationCause, &str)], memory_epochs: &[u64]) -> (u32, u32) {
-        let create_failover = |(&(cause, backup), epoch): (&(_, &str), _)| Failover {
-            epoch,
-            cause,
-            replaced_host: None,
-            primary: "host-2".into(),
-            backup: backup.into(),
-            completed_at: std::time::UNIX_EPOCH,
-            detected_seconds: 0.0,
-            seeded_seconds: 0.0,
-            claimed_seconds: 0.0,
-            resumed_seconds: 0.0,
-            freeze_seconds: 0.0,
-            seeded_bytes: 0,
-            drift_step: None,
-        };
-        let reports = AgentReports {
-            failovers: history.iter().zip(2..).map(create_failover).collect(),
-            replacement_count: history.iter().filter(|it| it.0 == Drift).count() as u32,
-            memory_drift_epochs: memory_epochs.iter().copied().collect(),
-            corrupt_spares: [(2, "host-3".into())].into(),
-            ..AgentReports::default()
-        };
-        reports.count_drifts()
-    }
-
     #[test]
-    fn only_the_epoch_of_a_corrupt_backup_may_have_drift() {
-        let repair = [(PrimaryLost, "host-3"), (Drift, "host-4")];
-        assert_eq!(count_drifts(&repair, &[2]), (0, 1));
-        assert_eq!(count_drifts(&repair, &[1, 2, 3]), (2, 1));
-        assert_eq!(count_drifts(&[repair[0], repair[1], (Drift, "host-3")], &[]), (1, 1));
-        assert_eq!(count_drifts(&[(PrimaryLost, "host-4"), (Drift, "host-3")], &[2]), (2, 0));
+    fn each_corruption_explains_one_drift() {
+        let count_drifts = |replacement_count, memory_epochs: &[u64], corruption_count| {
+            let memory_drift_epochs = memory_epochs.iter().copied().collect();
+            let reports = AgentReports {
+                replacement_count,
+                memory_drift_epochs,
+                corruption_count,
+                ..AgentReports::default()
+            };
+            reports.count_drifts()
+        };
+        assert_eq!(count_drifts(1, &[2], 1), (0, 1));
+        assert_eq!(count_drifts(1, &[1, 2, 3], 1), (2, 1));
+        assert_eq!(count_drifts(2, &[], 1), (1, 1));
+        assert_eq!(count_drifts(0, &[2], 0), (1, 0));
     }
 }

@@ -11,6 +11,9 @@ use crate::recording::StagingSample;
 /// The time between two samples of a host.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The primaries that lack a member although a host could take one.
+const UNDERREPLICATED_GAUGE: &str = r#"understudy_underreplicated_primaries{cause="pending"}"#;
+
 fn parse_gauge(metrics: &str, name: &str) -> Option<u32> {
     metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
 }
@@ -28,6 +31,7 @@ pub async fn sample_staging(client: ApiClient, samples: &mut Vec<StagingSample>)
             sampled_at: read_wall_time(),
             staged_count,
             unstaged_count,
+            underreplicated_count: parse_gauge(&metrics, UNDERREPLICATED_GAUGE),
         }));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -15,6 +16,8 @@ use crate::history::latency::Measurements;
 use crate::recording::Recording;
 use crate::report::Report;
 use crate::testbed::child::ChildProcess;
+
+const JOIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Starts the executable `arena` with each list of `arguments`, and returns the servers with their addresses.
 pub async fn start_servers(
@@ -60,7 +63,9 @@ impl UnprotectedLoad {
         let mut bots = options.start_bot_threads(plans)?;
         for (plan, address) in plans.iter().zip(addresses) {
             let targets = std::iter::repeat(Target::Address(address));
-            bots.add_match(plan.name.clone(), plan.plan_bots(targets)).await?;
+            let mut bot_plans = plan.plan_bots(targets);
+            bot_plans.iter_mut().for_each(|it| it.join_timeout = Some(JOIN_RETRY_DELAY));
+            bots.add_match(plan.name.clone(), bot_plans).await?;
         }
         bots.wait_until_joined().await?;
         Ok(Self { bots, servers: Vec::new() })

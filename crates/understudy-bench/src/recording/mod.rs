@@ -28,7 +28,7 @@ pub struct MatchRecording {
     pub reconfigurations: Vec<Failover>,
     /// The number of times that its replicas drifted, in output or in memory, without a fault as the cause.
     pub drift_count: u32,
-    /// The number of backups that were replaced for drift after a fault had corrupted them.
+    /// The number of processes that were replaced for drift after a fault had corrupted them.
     #[serde(default)]
     pub injected_drift_count: u32,
     /// The members in the epoch that precedes `reconfigurations`.
@@ -94,6 +94,9 @@ pub struct StagingSample {
     pub staged_count: u32,
     /// The number of primaries of started matches without one.
     pub unstaged_count: u32,
+    /// The number of those that lack a member for which there is a host. Release 0.2.0 does not report it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub underreplicated_count: Option<u32>,
 }
 
 /// The observations of one host.
@@ -206,7 +209,7 @@ pub struct FaultRecord {
     pub stopped_until: Option<WallTime>,
     /// The host that lost some of its packets, if that was the fault.
     pub lossy_host: Option<String>,
-    /// The time until every match was protected and staged again, if that was watched. For a pause
+    /// The time until every match had all its copies again, if that was watched. For a pause
     /// it counts from the return of the host.
     /// [`Duration::MAX`] means that it did not happen.
     pub restaging_time: Option<Duration>,

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use understudy_protocol::time::WallTime;
 
-use super::inference::{MAX_FAILURE_WINDOW, find_member_losses};
+use super::inference::{MAX_FAILURE_WINDOW, list_member_losses};
 use super::staging::compute_restaging_time;
 use crate::clock::NEVER;
 use crate::history::RECOVERY_LIMIT;
-use crate::recording::{AffectedMatch, FailureKind, FaultRecord, Recording};
+use crate::recording::{FailureKind, FaultRecord, Recording};
 
 /// How long before its declared time a fault may show at the players. It covers the tick that
 /// precedes the fault, and the offsets between clocks.
@@ -66,8 +66,8 @@ impl Attribution {
         Ok(Self { record, is_pause, hosts, loss_times: Vec::new() })
     }
 
-    /// `member_hosts` are those of the epoch that lost a member at `lost_at`, if they are known.
-    fn explains_loss(&self, lost_at: WallTime, member_hosts: Option<&[String; 2]>) -> bool {
+    /// The member that was lost at `lost_at` ran on one of `member_hosts`, if they are known.
+    fn explains_loss(&self, lost_at: WallTime, member_hosts: Option<&[String]>) -> bool {
         let started_at = self.record.started_at;
         started_at - lost_at <= EARLY_TOLERANCE
             && lost_at - started_at <= LATE_TOLERANCE
@@ -88,19 +88,21 @@ pub fn attribute_losses(
     attributions.sort_by_key(|attribution| attribution.record.started_at);
     let mut unreported_count = 0;
     for recorded in &recording.matches {
-        for (epoch, lost_at) in find_member_losses(recorded) {
-            let member_hosts = recorded.find_member_hosts(epoch);
+        for loss in list_member_losses(recorded) {
             let mut candidates = attributions.iter_mut().rev();
-            match candidates.find(|it| it.explains_loss(lost_at, member_hosts.as_ref())) {
-                Some(attribution) => {
-                    attribution.loss_times.push(lost_at);
-                    let affected = AffectedMatch { name: recorded.name.clone(), epoch, loss: None };
-                    attribution.record.affected_matches.push(affected);
+            match candidates.find(|it| it.explains_loss(loss.lost_at, loss.hosts.as_deref())) {
+                Some(Attribution { record, loss_times, .. })
+                    if record.affected_matches.last().is_none_or(|it| it.name != recorded.name) =>
+                {
+                    loss_times.push(loss.lost_at);
+                    record.affected_matches.push(loss.describe_match(recorded));
                 }
-                None if recorded.find_member_hosts(epoch.get_next()).is_none() => {
+                None if loss.is_primary
+                    && recorded.find_member_hosts(loss.epoch.get_next()).is_none() =>
+                {
                     unreported_count += 1;
                 }
-                None => {}
+                _ => {}
             }
         }
     }

@@ -11,7 +11,7 @@ use understudy_protocol::records::ReconfigurationCause;
 use super::declared::{EARLY_TOLERANCE, round_down};
 use super::distribution::{Distribution, Milliseconds};
 use super::roles::RoleSummary;
-use super::stages::{Breakdown, Stages, collect_successor_epochs, list_stages};
+use super::stages::{Breakdown, FaultEffects, Stages, list_stages};
 use crate::recording::{FailureKind, FaultRecord, MatchRecording, Recording};
 
 /// The p99 of the unprotected control up to which the machines count as quiet.
@@ -113,7 +113,7 @@ pub struct FailureSummary {
     /// The affected matches by the role that they lost.
     #[serde(flatten)]
     pub roles: RoleSummary,
-    /// The time until every match was protected and staged again.
+    /// The time until every match had all its copies again.
     pub restaging_seconds: Option<f64>,
 }
 
@@ -129,19 +129,20 @@ pub struct KindSummary {
     /// The affected matches by the role that they lost.
     #[serde(flatten)]
     pub roles: RoleSummary,
-    /// The part of the freeze that follows detection.
+    /// The part of the freeze of a takeover that follows detection.
     pub after_detection: Distribution,
-    /// The mean bytes that a reconfiguration sent to the new backup, in KiB.
+    /// The mean bytes that a takeover sent in snapshots, in KiB.
     pub mean_sent_kib: f64,
-    /// The longest time until every match was protected and staged again.
+    /// The longest time until every match had all its copies again.
     pub restaging_seconds: Option<f64>,
 }
 
 impl KindSummary {
     fn summarize_faults(recording: &Recording, faults: &[&FaultRecord]) -> Self {
         let samples = FreezeSamples::pool_samples(recording, faults.iter().copied());
-        let breakdown =
-            Breakdown::summarize_stages(&list_stages(recording, faults.iter().copied()));
+        let mut stages = list_stages(recording, faults.iter().copied());
+        stages.retain(|stages| stages.cause != ReconfigurationCause::BackupLost);
+        let breakdown = Breakdown::summarize_stages(&stages);
         Self {
             failure_count: faults.len(),
             affected: Distribution::summarize_samples(samples.affected),
@@ -228,13 +229,13 @@ impl FreezeReport {
         for stages in list_stages(recording, &recording.faults) {
             stages_by_cause.entry(describe_cause(stages.cause)).or_default().push(stages);
         }
-        let explained_epochs = collect_successor_epochs(all_faults());
+        let effects = FaultEffects::new(all_faults());
         let count_unexplained = |recorded: &MatchRecording| {
             let is_unexplained = |report: &&Failover| {
                 !matches!(
                     report.cause,
                     ReconfigurationCause::Start | ReconfigurationCause::Migration
-                ) && !explained_epochs.contains(&(recorded.name.as_str(), report.epoch))
+                ) && !effects.explains_report(&recorded.name, report)
             };
             recorded.reconfigurations.iter().filter(is_unexplained).count()
         };
@@ -282,7 +283,7 @@ impl FreezeReport {
         (self.unprotected.p99_ms.0 - QUIET_CONTROL_MILLISECONDS).max(0.0)
     }
 
-    /// Returns the longest time until every match was staged again, if any was observed.
+    /// Returns the longest time until every match had all its copies again, if any was observed.
     pub fn get_longest_restaging(&self) -> Option<Milliseconds> {
         let seconds = self
             .failures
@@ -333,8 +334,9 @@ impl fmt::Display for FreezeReport {
                     writeln!(formatter, "  {}", failure.description)?;
                 }
                 failure.affected.write_row(formatter, &format!("{:.41}", failure.description))?;
+                failure.roles.write_rows(formatter)?;
                 let label = failure.restaging_seconds.map_or("  unaffected".into(), |seconds| {
-                    format!("  unaffected; staged again in {seconds:.1} s")
+                    format!("  unaffected; all copies in {seconds:.1} s")
                 });
                 failure.unaffected.write_row(formatter, &label)?;
             }
@@ -359,7 +361,7 @@ impl fmt::Display for FreezeReport {
             )?;
         }
         if let Some(restaging) = self.get_longest_restaging() {
-            writeln!(formatter, "  protected and staged again within {:.1} s", restaging.0 / 1e3)?;
+            writeln!(formatter, "  all copies again within {:.1} s", restaging.0 / 1e3)?;
         }
         if self.refused_input_count > 0 {
             writeln!(

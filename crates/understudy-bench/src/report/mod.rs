@@ -34,7 +34,7 @@ use lateness::LatenessReport;
 use memory::ResourceSample;
 use operations::OperationReport;
 use overhead::{LatencyReport, UsageRow};
-use promises::Verdict;
+use promises::PromiseResults;
 use sweep::SweepReport;
 
 const REPORT_FORMAT_VERSION: u32 = 1;
@@ -61,7 +61,7 @@ pub struct Report {
     /// The number of cores that the benchmark could use.
     pub core_count: usize,
     /// Whether the promises held.
-    pub verdict: Verdict,
+    pub verdict: PromiseResults,
     /// The freeze.
     pub freeze: Option<FreezeReport>,
     /// The freeze as a function of one parameter.
@@ -95,7 +95,7 @@ impl Default for Report {
             version: REPORT_FORMAT_VERSION,
             command: std::env::args().collect::<Vec<_>>().join(" "),
             core_count: crate::count_cores(),
-            verdict: Verdict::default(),
+            verdict: PromiseResults::default(),
             freeze: None,
             sweep: None,
             balance: Vec::new(),

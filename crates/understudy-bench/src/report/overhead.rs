@@ -115,7 +115,7 @@ pub struct UsageRow {
     pub io_style: IoStyle,
     /// The unprotected processes.
     pub unprotected_cores: f64,
-    /// The primaries, backups and spares.
+    /// All match processes.
     pub replica_cores: f64,
     /// The agents.
     pub agent_cores: f64,
@@ -132,7 +132,7 @@ pub struct UsageRow {
     /// The memory of one unprotected process.
     pub game_mib: f64,
     /// The memory of agents and match processes beyond idle agents and the copies of the game,
-    /// divided by the number of primaries and backups.
+    /// divided by the number of those copies.
     pub overhead_mib_per_replica: f64,
     /// The part of `overhead_mib_per_replica` that is in the agents.
     pub agent_mib_per_replica: f64,

@@ -20,12 +20,12 @@ const DELIVERY_MARGIN: Duration = Duration::from_secs(1);
 
 /// Whether the promises held.
 #[derive(Debug, Clone, Default, Serialize)]
-pub struct Verdict {
+pub struct PromiseResults {
     /// The violations of P1 to P6.
     pub violations: ViolationLog,
     /// The number of times that replicas drifted without a fault as the cause.
     pub drift_count: u32,
-    /// The number of backups that were replaced for drift after a fault had corrupted them.
+    /// The number of processes that were replaced for drift after a fault had corrupted them.
     pub injected_drift_count: u32,
     /// The number of times that a match with three or four members lost two. Without any, P6 is not checked.
     pub double_failure_count: u64,
@@ -37,7 +37,7 @@ pub struct Verdict {
     pub match_hours: f64,
 }
 
-impl Verdict {
+impl PromiseResults {
     /// Checks `recording`, and adds the result.
     pub fn check_recording(&mut self, recording: &Recording) {
         let mut faults_by_match: HashMap<&str, Vec<(&FaultRecord, &AffectedMatch)>> =
@@ -117,12 +117,16 @@ fn is_too_long(stall: &Stall, blocked_intervals: &[(WallTime, WallTime)]) -> boo
     ended_at - counted_from > RECOVERY_LIMIT
 }
 
-/// Returns whether an epoch released the result of an input that a stopped member cannot have run.
+/// Returns whether an epoch released the result of an input that its stopped primary cannot have run.
 fn has_unprotected_output(
     timeline: &Timeline,
     fault: &FaultRecord,
     affected: &AffectedMatch,
 ) -> bool {
+    // Followers are replaced within an epoch.
+    if affected.loss.is_some_and(|loss| !loss.has_lost_primary) {
+        return false;
+    }
     let span = timeline.epochs.iter().find(|span| span.epoch == affected.epoch);
     let Some((span, stopped_until)) = span.zip(fault.stopped_until) else { return false };
     if span.last_received_at < stopped_until {
@@ -134,7 +138,7 @@ fn has_unprotected_output(
         && !timeline.stalls.iter().any(|stall| stall.overlaps_interval(silent_from, silent_from))
 }
 
-impl fmt::Display for Verdict {
+impl fmt::Display for PromiseResults {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,

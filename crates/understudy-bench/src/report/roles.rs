@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::fmt;
 
 use serde::Serialize;
-use understudy_protocol::records::ReconfigurationCause;
 
 use super::distribution::Distribution;
+use super::inference::list_member_losses;
 use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
 
 /// The affected matches of some failures, by the role that they lost.
@@ -22,12 +22,15 @@ pub struct RoleSummary {
     pub lost_pair_count: usize,
 }
 
-/// For a fault that was not injected here, only the report of an agent shows the role.
-fn has_lost_primary(affected: &AffectedMatch, recorded: &MatchRecording) -> bool {
+/// For a fault that was not injected here, only the epochs and the reports of the agents show the role.
+fn has_lost_primary(
+    fault: &FaultRecord,
+    affected: &AffectedMatch,
+    recorded: &MatchRecording,
+) -> bool {
     affected.loss.map(|loss| loss.has_lost_primary).unwrap_or_else(|| {
-        !recorded.reconfigurations.iter().any(|report| {
-            report.epoch == affected.epoch.get_next().0
-                && report.cause == ReconfigurationCause::BackupLost
+        list_member_losses(recorded).iter().any(|loss| {
+            loss.is_primary && loss.epoch == affected.epoch && loss.lost_at < fault.ended_at
         })
     })
 }
@@ -44,7 +47,7 @@ impl RoleSummary {
             for affected in &fault.affected_matches {
                 let Some(recorded) = matches.get(&affected.name) else { continue };
                 let freeze = recorded.timeline.compute_freeze(fault.started_at, fault.ended_at);
-                samples[usize::from(has_lost_primary(affected, recorded))].extend(freeze);
+                samples[usize::from(has_lost_primary(fault, affected, recorded))].extend(freeze);
                 if freeze == Some(f64::INFINITY) {
                     summary.lost_match_count += 1;
                     summary.lost_pair_count +=

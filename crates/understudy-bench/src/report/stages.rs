@@ -1,6 +1,6 @@
 //! The stages of the reconfigurations that faults caused, and the bytes that they sent.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fmt;
 
 use serde::Serialize;
@@ -10,7 +10,7 @@ use understudy_protocol::time::WallTime;
 
 use super::distribution::Distribution;
 use crate::history::timeline::Timeline;
-use crate::recording::{FaultRecord, Recording};
+use crate::recording::{AffectedMatch, FaultRecord, Recording};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -36,24 +36,47 @@ impl Stages {
             let remainders = pending.filter_map(|stall| Some(stall.ended_at? - resumed_at));
             remainders.max().unwrap_or_default().as_secs_f64() * 1e3
         };
+        // A takeover claims and then seals. A repair, and release 0.2.0, prepare the followers first.
+        let (detected, seeded, claimed) =
+            (report.detected_seconds, report.seeded_seconds, report.claimed_seconds);
+        let (seeding_start, claim_start) =
+            if seeded > claimed { (claimed, detected) } else { (detected, seeded.max(detected)) };
         Self {
             cause: report.cause,
-            detection: measure_stage(0.0, report.detected_seconds),
-            seeding: measure_stage(report.detected_seconds, report.seeded_seconds),
-            claim: measure_stage(report.seeded_seconds, report.claimed_seconds),
-            resumption: measure_stage(report.claimed_seconds, report.resumed_seconds),
+            detection: measure_stage(0.0, detected),
+            seeding: measure_stage(seeding_start, seeded),
+            claim: measure_stage(claim_start, claimed),
+            resumption: measure_stage(claimed.max(seeded), report.resumed_seconds),
             delivery: timeline.map(measure_delivery),
             sent_bytes: report.seeded_bytes,
         }
     }
 }
 
-/// Returns the name and the next epoch of each match that lost a member in one of `faults`.
-pub(super) fn collect_successor_epochs<'a>(
-    faults: impl IntoIterator<Item = &'a FaultRecord>,
-) -> HashSet<(&'a str, u64)> {
-    let affected_matches = faults.into_iter().flat_map(|fault| &fault.affected_matches);
-    affected_matches.map(|it| (it.name.as_str(), it.epoch.get_next().0)).collect()
+/// The losses of members in some faults, by the name of the match.
+pub(super) struct FaultEffects<'a>(HashMap<&'a str, Vec<&'a AffectedMatch>>);
+
+impl<'a> FaultEffects<'a> {
+    pub fn new(faults: impl IntoIterator<Item = &'a FaultRecord>) -> Self {
+        let mut losses = HashMap::<_, Vec<_>>::new();
+        for affected in faults.into_iter().flat_map(|fault| &fault.affected_matches) {
+            losses.entry(affected.name.as_str()).or_default().push(affected);
+        }
+        Self(losses)
+    }
+
+    /// Returns whether a fault explains `report` of the match `name`. The loss of a follower explains no takeover.
+    pub fn explains_report(&self, name: &str, report: &Failover) -> bool {
+        self.0.get(name).into_iter().flatten().any(|affected| {
+            let next_epoch = affected.epoch.get_next().0;
+            match report.cause {
+                ReconfigurationCause::PrimaryLost => {
+                    report.epoch == next_epoch && affected.loss.is_none_or(|it| it.has_lost_primary)
+                }
+                _ => (affected.epoch.0..=next_epoch).contains(&report.epoch),
+            }
+        })
+    }
 }
 
 /// Returns the stages of each reported reconfiguration that one of `faults` caused.
@@ -61,14 +84,14 @@ pub(super) fn list_stages<'a>(
     recording: &'a Recording,
     faults: impl IntoIterator<Item = &'a FaultRecord>,
 ) -> Vec<Stages> {
-    let epochs = collect_successor_epochs(faults);
+    let effects = FaultEffects::new(faults);
     // Only `bench load` samples hosts, and those have clocks of their own.
     let has_shared_clock = recording.hosts.is_empty();
     let mut stages = Vec::new();
     for recorded in &recording.matches {
         let timeline = has_shared_clock.then_some(&recorded.timeline);
         let reports = recorded.reconfigurations.iter();
-        let caused = reports.filter(|it| epochs.contains(&(recorded.name.as_str(), it.epoch)));
+        let caused = reports.filter(|it| effects.explains_report(&recorded.name, it));
         stages.extend(caused.map(|report| Stages::measure_stages(report, timeline)));
     }
     stages
@@ -79,17 +102,17 @@ pub(super) fn list_stages<'a>(
 pub struct Breakdown {
     /// From the last message of the lost member to the decision.
     pub detection: Distribution,
-    /// From the decision to the confirmation of the new backup.
+    /// The seal of a takeover, or the preparation of the followers.
     pub seeding: Distribution,
-    /// From the confirmation to the won claim.
+    /// The compare-and-swap.
     pub claim: Distribution,
-    /// From the won claim to the first output.
+    /// From the end of both to the first output.
     pub resumption: Distribution,
     /// From the first output to the next update at the last player. It is measured on one machine only.
     pub delivery: Distribution,
     /// The sum of all stages but detection.
     pub after_detection: Distribution,
-    /// The mean size of what was sent to the new backup.
+    /// The mean size of the snapshots.
     pub mean_seeded_mib: f64,
     /// The largest such size.
     pub max_seeded_mib: f64,
@@ -122,14 +145,14 @@ impl Breakdown {
     ) -> fmt::Result {
         Distribution::write_heading(formatter, &format!("Stages in ms, {cause}"))?;
         self.detection.write_row(formatter, "detection")?;
-        self.seeding.write_row(formatter, "seeding, after detection")?;
         self.claim.write_row(formatter, "claim")?;
+        self.seeding.write_row(formatter, "seal or copy")?;
         self.resumption.write_row(formatter, "first output")?;
         self.delivery.write_row(formatter, "first update at the last player")?;
         self.after_detection.write_row(formatter, "all that follows detection")?;
         writeln!(
             formatter,
-            "  sent to the new backup: {:.1} KiB on average, {:.1} KiB at most",
+            "  sent in snapshots: {:.1} KiB on average, {:.1} KiB at most",
             self.mean_seeded_mib * 1024.0,
             self.max_seeded_mib * 1024.0
         )

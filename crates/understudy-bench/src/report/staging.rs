@@ -12,6 +12,8 @@ use crate::recording::{FaultRecord, Recording};
 
 /// A primary has noticed the loss of its spare within this time.
 const SPARE_LOSS_DELAY: Duration = Duration::from_secs(1);
+/// A member on a failed host has been removed within this time. Until then it counts as a copy.
+const MEMBER_REMOVAL_DELAY: Duration = Duration::from_millis(6_500);
 
 /// Returns the longest stall in the window of `fault` of each affected match.
 pub fn list_freezes<'a>(
@@ -27,17 +29,26 @@ pub fn list_freezes<'a>(
     })
 }
 
-/// Returns the time until each host has had no unstaged primary in a sample that follows all
-/// takeovers. It is [`Duration::MAX`] if a host never has, and `None` without such samples.
+/// Returns the time until each host has had no primary that lacks a copy, in a sample that follows all
+/// takeovers and removals. It is [`Duration::MAX`] if a host never has, and `None` without such samples.
 pub fn compute_restaging_time(recording: &Recording, fault: &FaultRecord) -> Option<Duration> {
-    let resumption_times = list_freezes(recording, fault).filter_map(|stall| stall.ended_at);
-    let settled_at = resumption_times.fold(fault.started_at + SPARE_LOSS_DELAY, WallTime::max);
+    // The longest stall of a match that has lost only a follower may be anywhere in the window.
+    let noticed_at = fault.started_at + SPARE_LOSS_DELAY;
+    let takeovers = list_freezes(recording, fault).filter(|stall| stall.started_at < noticed_at);
+    let settled_at = takeovers.filter_map(|stall| stall.ended_at).fold(noticed_at, WallTime::max);
     let restaging_times = recording.hosts.values().filter_map(|host| {
+        let settled_at = match host.samples.first()?.underreplicated_count {
+            Some(_) => settled_at.max(fault.started_at + MEMBER_REMOVAL_DELAY),
+            None => settled_at,
+        };
         let samples =
             &host.samples[host.samples.partition_point(|it| it.sampled_at < settled_at)..];
         // A host that has stopped answering has no primary any more.
         let has_stopped = recording.ended_at - samples.last()?.sampled_at > SAMPLE_INTERVAL * 5;
-        match samples.iter().position(|sample| sample.unstaged_count == 0) {
+        match samples
+            .iter()
+            .position(|it| it.underreplicated_count.unwrap_or(0).max(it.unstaged_count) == 0)
+        {
             // The first sample of a restarted host is late, but says nothing about the time before.
             Some(0) => {
                 Some(samples[0].sampled_at.min(settled_at + SAMPLE_INTERVAL) - fault.started_at)

@@ -1,4 +1,4 @@
-//! The targets for the freeze, for lost matches and for the return of the spares, by kind of failure.
+//! The targets for the freeze, for lost matches and for the return of the copies, by kind of failure.
 
 use arena::profile::Profile;
 
@@ -52,6 +52,7 @@ impl Limits {
             follower_p99: Some(("T13", 500.0)),
             any_match_max: Some(3000.0),
             forbids_losses: true,
+            restaging_seconds: Some(30.0),
             ..Self::default()
         };
         match kind {
@@ -59,7 +60,7 @@ impl Limits {
             FailureKind::Pause => Self { restaging_seconds: Some(2.0), ..host },
             FailureKind::Rack => Self { p99: Some(150.0), ..rack },
             FailureKind::EtcdLeader => Self { p99: Some(300.0), ..rack },
-            FailureKind::Follower => failure,
+            FailureKind::Follower => Self { restaging_seconds: Some(15.0), ..failure },
             FailureKind::Drain => Self {
                 target: "T5",
                 p99: Some(DRAIN_LIMIT),
@@ -130,7 +131,11 @@ impl Report {
             self.add_target(&name, lost_count as f64, 0.0);
         }
         if let Some((seconds, limit)) = summary.restaging_seconds.zip(limits.restaging_seconds) {
-            self.add_target(&format!("T6 {label}: time until staged again (s)"), seconds, limit);
+            self.add_target(
+                &format!("T6 {label}: time until all copies are back (s)"),
+                seconds,
+                limit,
+            );
         }
     }
 }

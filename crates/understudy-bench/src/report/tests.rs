@@ -108,7 +108,7 @@ fn recovery_limit_counts_from_when_its_conditions_hold() {
 }
 
 #[test]
-fn detects_output_while_a_member_is_stopped() {
+fn detects_output_while_the_primary_is_stopped() {
     let stop_at = |start| FaultRecord {
         stopped_until: Some(get_time(start + 2000)),
         ..create_fault(start, "a")
@@ -231,6 +231,7 @@ fn declared_faults_explain_only_the_losses_on_their_hosts() {
             sampled_at: get_time(second * 1000),
             staged_count: 1,
             unstaged_count: (unstaged_seconds.contains(&second) || second == 21).into(),
+            underreplicated_count: None,
         };
         let samples = (0..60).map(create_sample).collect();
         recording.hosts.insert(host.into(), HostRecording { rack: rack.into(), samples });
@@ -250,6 +251,15 @@ fn declared_faults_explain_only_the_losses_on_their_hosts() {
     assert_eq!((freeze.unaffected.count, freeze.unaffected.max_ms.0), (2, 100.0));
     assert_eq!((freeze.paused.count, freeze.paused.max_ms.0), (1, 710.0));
     assert_eq!(freeze.failures[0].restaging_seconds, Some(4.0));
+
+    // The dead members are removed from second 14 on, and the last is replaced in second 19.
+    for (second, sample) in
+        recording.hosts.get_mut("host-2").unwrap().samples.iter_mut().enumerate()
+    {
+        sample.underreplicated_count = Some((14..19).contains(&second).into());
+    }
+    attribute_losses(&mut recording, &declare_fault(10_000, "rack-1"), &[]).unwrap();
+    assert_eq!(recording.faults[0].restaging_time, Some(Duration::from_secs(9)));
 
     attribute_losses(&mut recording, &declare_fault(40_000, "rack-1"), &[]).unwrap();
     assert_eq!(recording.problems, ["no match lost a member at the failure 40.0 rack-1"]);
@@ -450,6 +460,7 @@ fn merge_keeps_the_samples_that_consecutive_loads_took_of_one_host() {
             sampled_at: get_time(milliseconds),
             staged_count: 1,
             unstaged_count: 0,
+            underreplicated_count: None,
         };
         let host = HostRecording { rack: "rack-1".into(), samples: vec![sample] };
         Recording { hosts: [("host-1".into(), host)].into(), ..Recording::default() }

@@ -68,7 +68,9 @@ struct ServerLayout {
 impl ServerLayout {
     /// Returns each match with the index of its host and its port.
     fn plan_servers(&self, host_count: usize) -> Result<Vec<(MatchPlan, usize, u16)>> {
-        let plans = self.load.plan_matches("control", get_default_match_count());
+        // Several loads on different ports can be merged.
+        let name_prefix = format!("control-{}", self.first_port);
+        let plans = self.load.plan_matches(&name_prefix, get_default_match_count());
         let plan_server = |(index, plan): (usize, MatchPlan)| {
             let port = u16::try_from(usize::from(self.first_port) + index / host_count);
             let port =

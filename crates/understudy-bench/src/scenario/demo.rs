@@ -58,7 +58,7 @@ pub async fn run_demo(
     let mut testbed = Testbed::start_cluster(executables, options).await?;
     let load = LoadOptions::new(MATCH_COUNT, Profile::Full);
     let mut plans = load.plan_matches("demo", MATCH_COUNT);
-    // The first host holds two primaries and one backup, and the last match does not depend on it.
+    // The first host holds two primaries, one backup and one further follower.
     for (plan, members) in plans.iter_mut().zip([[0, 1], [0, 2], [3, 0], [1, 2]]) {
         [plan.primary_host, plan.backup_host] =
             members.map(|index| Some(testbed.list_hosts()[index].name.clone()));
@@ -119,6 +119,9 @@ async fn show_failure(
     {
         let recordings = show_row(experiment).await?;
         let has_resumed = fault.affected_matches.iter().all(|affected| {
+            if affected.loss.is_some_and(|loss| !loss.has_lost_primary) {
+                return true;
+            }
             let recorded = recordings.iter().find(|recorded| recorded.name == affected.name);
             recorded
                 .and_then(|recorded| recorded.timeline.epochs.last())
@@ -144,11 +147,12 @@ fn format_cell(recorded: &MatchRecording, now: WallTime) -> String {
 }
 
 fn format_placement(matches: &[MatchInfo]) -> String {
-    let mut table = String::from("\n  match     epoch  primary   backup    spare\n");
-    for MatchInfo { name, epoch, primary, backup, spare, .. } in matches {
-        let [primary, backup, spare] =
-            [primary, backup, spare].map(|host| host.as_deref().unwrap_or("-"));
-        _ = writeln!(table, "  {name:<10}{epoch:<7}{primary:<10}{backup:<10}{spare}");
+    let mut table = String::from("\n  match     epoch  primary   followers\n");
+    for MatchInfo { name, epoch, primary, members, .. } in matches {
+        let primary = primary.as_deref().unwrap_or("-");
+        let followers: Vec<_> =
+            members.iter().map(String::as_str).filter(|it| *it != primary).collect();
+        _ = writeln!(table, "  {name:<10}{epoch:<7}{primary:<10}{}", followers.join(" "));
     }
     table
 }

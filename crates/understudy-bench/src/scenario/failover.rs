@@ -11,16 +11,20 @@ use super::{ClusterArguments, Environment, get_default_match_count, parse_second
 use crate::experiment::Experiment;
 use crate::faults::fail_with_etcd_leader;
 use crate::load::plan::{LoadOptions, MatchPlan};
+use crate::load::pool::PoolOptions;
 use crate::recording::{FailureKind, Recording};
 use crate::report::Report;
+use crate::report::distribution::Distribution;
 use crate::report::inference::attribute_second_deaths;
 use crate::testbed::{ArbiterKind, DiskContent, Testbed};
 
 /// The host that holds a member of every match of a concentrated load.
 const VICTIM_INDEX: usize = 0;
 const CONCENTRATED_HOST_COUNT: usize = 25;
-/// Two deaths leave a choice of hosts for the three copies of a match.
+/// Two deaths leave a host for each of the four copies of a match.
 const SECOND_DEATH_HOST_COUNT: usize = 6;
+/// The time from the first allocation until the failure.
+const ALLOCATION_LEAD_TIME: Duration = Duration::from_millis(300);
 
 /// The options of the failover benchmark.
 #[derive(Debug, Clone, clap::Args)]
@@ -66,6 +70,9 @@ pub struct FailoverArguments {
     /// How long they are played between a recovery and the next failure
     #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
     pub interval: Duration,
+    /// The allocations beside each failure.
+    #[command(flatten)]
+    pub pool: PoolOptions,
 }
 
 impl FailoverArguments {
@@ -84,6 +91,7 @@ impl FailoverArguments {
             bystander_count: 0,
             match_age: Duration::from_secs(2),
             interval: Duration::from_secs(2),
+            pool: PoolOptions::default(),
         }
     }
 
@@ -103,6 +111,9 @@ impl FailoverArguments {
         experiment: &mut Experiment<'_>,
         host_index: usize,
     ) -> Result<()> {
+        self.pool.fill_pool(experiment.testbed.get_client()).await?;
+        // A host that has just been replaced may still lack its copies.
+        experiment.testbed.wait_until_complete().await?;
         let host_indexes = if self.fails_racks {
             experiment.testbed.list_rack(host_index)
         } else {
@@ -117,6 +128,8 @@ impl FailoverArguments {
         } else {
             let outcome = if self.fails_etcd_leader {
                 fail_with_etcd_leader(experiment, &host_indexes).await
+            } else if self.pool.warm_count.is_some() {
+                fail_beside_allocations(experiment, &host_indexes, &self.pool).await
             } else {
                 experiment.fail_hosts(&host_indexes, DiskContent::Empty).await
             };
@@ -130,6 +143,37 @@ impl FailoverArguments {
         eprintln!("Recovered from {}", fault.description);
         Ok(())
     }
+}
+
+/// Lets the hosts `host_indexes` die while the other agents serve allocations.
+async fn fail_beside_allocations(
+    experiment: &mut Experiment<'_>,
+    host_indexes: &[usize],
+    pool: &PoolOptions,
+) -> Result<()> {
+    let (client, hosts) =
+        (experiment.testbed.get_client().clone(), experiment.testbed.list_hosts());
+    let names = Vec::from_iter(hosts.iter().map(|host| host.name.clone()));
+    let (surviving_names, agents): (Vec<_>, Vec<_>) = (hosts.iter().enumerate())
+        .filter(|(index, _)| !host_indexes.contains(index))
+        .map(|(_, host)| (host.name.clone(), client.select_agent(host.api_address)))
+        .unzip();
+    pool.set_cordons(&client, &names, true).await?;
+    // This opens the connections.
+    futures_util::future::try_join_all(agents.iter().map(|agent| agent.list_pools())).await?;
+    experiment.refresh_matches().await?;
+    let stop_hosts = async {
+        sleep(ALLOCATION_LEAD_TIME).await;
+        experiment.stop_hosts("silent death", host_indexes)
+    };
+    let (allocations, ()) = tokio::try_join!(pool.allocate_matches(&agents), stop_hosts)?;
+    let Distribution { count, p50_ms, p99_ms, .. } =
+        Distribution::summarize_samples(allocations.latencies);
+    eprintln!("{count} allocations: p50 {p50_ms} ms, p99 {p99_ms} ms");
+    pool.set_cordons(&agents[0], &surviving_names, false).await?;
+    experiment.replace_hosts(host_indexes, DiskContent::Empty).await?;
+    pool.set_cordons(&client, &names, false).await?;
+    experiment.load.starter.remove_matches(allocations.names.iter().map(String::as_str)).await
 }
 
 /// Lets the host `first_index` die, and after `delay` the host that shared the most matches with it.
@@ -150,12 +194,15 @@ async fn fail_two_hosts(
     let other_indexes = (0..experiment.testbed.list_hosts().len()).filter(|&it| it != first_index);
     let second_index =
         other_indexes.max_by_key(count_shared_matches).context("the cluster has one host")?;
+    let mut second_matches = experiment.list_affected_matches(&[second_index]);
+    // The first death may change the role of the member.
+    second_matches.iter_mut().for_each(|affected| affected.loss = None);
     experiment.stop_hosts("silent death", &[first_index])?;
     experiment.get_fault()?.kind = Some(FailureKind::Host);
     sleep(delay).await;
     experiment.testbed.stop_host(second_index)?;
     let name = &experiment.testbed.list_hosts()[second_index].name;
-    experiment.record_fault(format!("second death: {name}"), Vec::new()).kind =
+    experiment.record_fault(format!("second death: {name}"), second_matches).kind =
         Some(FailureKind::SecondDeath);
     experiment.replace_hosts(&[first_index, second_index], DiskContent::Empty).await
 }

@@ -1,7 +1,7 @@
 //! The latency that protection adds, in normal play and while replication is disturbed.
 
 use std::num::NonZeroUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use arena::IoStyle;
@@ -21,7 +21,6 @@ use crate::report::lateness::{MAX_OUTPUT_DELAY_MILLISECONDS, MAX_TICK_DELAY_MILL
 use crate::report::overhead::{LatencyReport, LatencyRow};
 use crate::testbed::usage::CpuMeter;
 use crate::testbed::{ArbiterKind, SETTLE_TIMEOUT};
-use crate::wait::wait_until;
 
 const DEFAULT_PING_RATE: f32 = 60.0;
 /// Lets the joins and the first staging pass end before the measurement.
@@ -156,6 +155,7 @@ pub async fn run_latency(
                 ));
             }
         }
+        report_lagging_clocks(&experiment, report);
         let starter = experiment.load.starter.clone();
         let recording = experiment.load.finish_load(Ok(())).await?;
         let change_count: usize =
@@ -199,9 +199,10 @@ pub async fn run_latency(
 
 /// Waits until the wall clock of each match runs with that of the machine. It stands still while a
 /// match starts or is frozen and then catches up slowly, and updates would seem late by the rest.
+/// On a machine that keeps stalling it never does, which sets [`Experiment::has_lagging_clocks`].
 pub(super) async fn wait_for_match_clocks(experiment: &mut Experiment<'_>) -> Result<()> {
-    let mut previous_origins: Vec<WallTime> = Vec::new();
-    let check_clocks = async || {
+    let (started_at, mut previous_origins) = (Instant::now(), Vec::<WallTime>::new());
+    while !experiment.has_lagging_clocks {
         let recordings = experiment.load.bots.list_recordings().await?;
         let origins: Vec<_> =
             recordings.iter().map(|recorded| recorded.timeline.schedule_origin).collect();
@@ -210,14 +211,25 @@ pub(super) async fn wait_for_match_clocks(experiment: &mut Experiment<'_>) -> Re
                 .iter()
                 .zip(&previous_origins)
                 .all(|(&origin, &previous)| origin - previous <= MAX_CLOCK_ADVANCE);
-        previous_origins = origins;
-        if !is_steady {
-            sleep(CLOCK_SAMPLE_INTERVAL).await;
+        if is_steady {
+            break;
         }
-        ensure!(is_steady, "the wall clock of a match is still catching up");
-        Ok(())
-    };
-    wait_until(check_clocks, SETTLE_TIMEOUT).await
+        previous_origins = origins;
+        sleep(CLOCK_SAMPLE_INTERVAL).await;
+        experiment.has_lagging_clocks = started_at.elapsed() >= SETTLE_TIMEOUT;
+    }
+    Ok(())
+}
+
+/// Notes once in `report` that its latencies are too high, if that is so for `experiment`.
+pub(super) fn report_lagging_clocks(experiment: &Experiment<'_>, report: &mut Report) {
+    let note = format!(
+        "the wall clock of a match did not catch up within {SETTLE_TIMEOUT:?}, as on a machine that \
+         keeps stalling; the latencies of updates include its lag"
+    );
+    if experiment.has_lagging_clocks && !report.notes.contains(&note) {
+        report.notes.push(note);
+    }
 }
 
 fn add_latency_targets(report: &mut Report, latency: &LatencyReport) {

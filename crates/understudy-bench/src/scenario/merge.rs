@@ -30,6 +30,12 @@ pub struct MergeArguments {
     /// The same for a failure in which the etcd leader died too
     #[arg(long = "failure-with-etcd-leader-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
     leader_failures: Vec<DeclaredFault>,
+    /// The same for a failure of two racks
+    #[arg(long = "two-rack-failure-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
+    two_rack_failures: Vec<DeclaredFault>,
+    /// The same for a failure of a zone, with the names of its racks
+    #[arg(long = "zone-failure-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
+    zone_failures: Vec<DeclaredFault>,
     /// A pause, optionally with its hosts or racks; pauses are reported apart from the failures
     #[arg(long = "pause-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
     pauses: Vec<DeclaredFault>,
@@ -69,9 +75,14 @@ fn merge_files(paths: &[PathBuf], report: &mut Report) -> Result<Recording> {
 /// Merges recordings into one report.
 pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> {
     let mut recording = merge_files(&arguments.files, report)?;
-    let leader_failures = (arguments.leader_failures.iter().cloned())
-        .map(|failure| DeclaredFault { kind: Some(FailureKind::EtcdLeader), ..failure });
-    let failures: Vec<_> = arguments.failures.iter().cloned().chain(leader_failures).collect();
+    let mut failures = arguments.failures.clone();
+    for (declared, kind) in [
+        (&arguments.leader_failures, FailureKind::EtcdLeader),
+        (&arguments.two_rack_failures, FailureKind::TwoRacks),
+        (&arguments.zone_failures, FailureKind::Zone),
+    ] {
+        failures.extend(declared.iter().map(|it| DeclaredFault { kind: Some(kind), ..it.clone() }));
+    }
     if !failures.is_empty() || !arguments.pauses.is_empty() {
         report.notes.extend(attribute_losses(&mut recording, &failures, &arguments.pauses)?);
     } else if recording.faults.is_empty() {

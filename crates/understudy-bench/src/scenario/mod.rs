@@ -69,7 +69,7 @@ pub struct ClusterArguments {
     /// The least silence after which a peer counts as failed [default: that of the agent]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub failure_timeout: Option<Duration>,
-    /// Whether matches keep a second spare where there is room [default: that of the agent]
+    /// Whether matches keep a fourth copy where there is room [default: that of the agent]
     #[arg(long, value_name = "BOOL")]
     pub second_spares: Option<bool>,
     /// The `understudy` command that runs the agents, the arbiter and the proxy [default: this one]

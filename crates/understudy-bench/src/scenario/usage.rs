@@ -20,8 +20,6 @@ use crate::testbed::child::ChildProcess;
 use crate::testbed::traffic::TrafficMeter;
 use crate::testbed::usage::{CpuMeter, measure_footprint};
 
-/// The primary and the backup.
-const REPLICA_COUNT: f64 = 2.0;
 /// A full host runs as many replicas as this number of matches has.
 const HOST_MATCH_COUNT: f64 = 150.0;
 
@@ -157,8 +155,8 @@ async fn measure_pair(
     let footprints = experiment.testbed.measure_footprints()?;
     let [agent_mib, process_mib] =
         [0, 1].map(|index| footprints[index].memory_mib - idle_footprints[index].memory_mib);
-    let replica_count = REPLICA_COUNT * plans.len() as f64;
-    let copy_count = experiment.testbed.list_processes()?[1].len() as f64 / plans.len() as f64;
+    let replica_count = experiment.testbed.list_processes()?[1].len() as f64;
+    let copy_count = replica_count / plans.len() as f64;
     ensure!(protected_input_rate > 0.0, "the measurement of CPU has no input; raise --duration");
     report.check_recording(&experiment.load.finish_load(Ok(())).await?);
 

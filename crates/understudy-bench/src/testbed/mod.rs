@@ -1,13 +1,13 @@
 //! A temporary cluster on this machine, and the means to fail its parts.
 
 pub mod child;
+mod copies;
 pub mod cpu_load;
 pub mod disk;
 pub mod network;
 pub mod traffic;
 pub mod usage;
 
-use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,8 +19,9 @@ use tempfile::TempDir;
 use understudy_launcher::{LocalCluster, LocalClusterOptions, LocalHost};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_operator::ApiClient;
-use understudy_operator::api::{HostState, MatchInfo, MatchState};
+use understudy_operator::api::HostState;
 
+pub use self::copies::list_member_hosts;
 use self::disk::Disk;
 use self::network::{Isolation, Network, ROUTER_IP};
 use self::usage::{Footprint, list_group_members, measure_footprint};
@@ -317,17 +318,6 @@ impl Testbed {
         Ok(())
     }
 
-    /// Waits until each running match has its primary and its backup on hosts that are up.
-    pub async fn wait_until_protected(&self) -> Result<Vec<MatchInfo>> {
-        self.wait_for_copies(2).await
-    }
-
-    /// Waits until each running match is protected and, if three racks are up, staged.
-    pub async fn wait_until_settled(&self) -> Result<Vec<MatchInfo>> {
-        let racks: BTreeSet<_> = self.list_live_hosts().map(|host| &host.rack).collect();
-        self.wait_for_copies(racks.len().clamp(2, 3)).await
-    }
-
     /// Returns the agents of the hosts that are up, and their match processes.
     pub fn list_processes(&self) -> Result<[Vec<i32>; 2]> {
         let agent_ids: Vec<i32> =
@@ -364,35 +354,6 @@ impl Testbed {
             .iter()
             .zip(&self.agent_ids)
             .filter_map(|(host, agent_id)| agent_id.and(Some(host)))
-    }
-
-    async fn wait_for_copies(&self, copy_count: usize) -> Result<Vec<MatchInfo>> {
-        let is_live = |name: &&Option<String>| {
-            self.list_live_hosts().any(|host| Some(&host.name) == name.as_ref())
-        };
-        // The outer result ends the wait, and the inner one is the outcome.
-        let check_matches = async || {
-            if let Err(error) = self.check_agents() {
-                return Ok(Err(error));
-            }
-            let mut matches = self.client.list_matches().await?;
-            if let Some(lost) = matches
-                .iter()
-                .find(|info| info.state == MatchState::Lost && info.ended_at.is_some())
-            {
-                return Ok(Err(anyhow::anyhow!("match {} is lost", lost.name)));
-            }
-            matches.retain(|info| info.state != MatchState::Ended);
-            for MatchInfo { name, state, epoch, primary, backup, spare, .. } in &matches {
-                ensure!(
-                    *state == MatchState::Protected
-                        && [primary, backup, spare][..copy_count].iter().all(is_live),
-                    "match {name} is {state} in epoch {epoch}, with primary {primary:?}, backup {backup:?} and spare {spare:?}"
-                );
-            }
-            Ok(Ok(matches))
-        };
-        wait_until(check_matches, SETTLE_TIMEOUT).await.context("the cluster did not settle")?
     }
 
     fn get_log_path(&self, host: &LocalHost) -> PathBuf {

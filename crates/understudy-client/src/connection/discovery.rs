@@ -97,7 +97,7 @@ pub(super) struct Discovery {
     /// Filled only when it is empty, so it holds the requests of one round at most.
     requests: VecDeque<(Request, SocketAddr)>,
     /// The arrival of the latest packet from a primary, or the start of the connection.
-    last_heard_at: HostTime,
+    last_received_at: HostTime,
     unacknowledged: Option<UnacknowledgedPacket>,
     next_retry_at: HostTime,
     retry_count: u32,
@@ -123,7 +123,7 @@ impl Discovery {
             token_agent_count: agents.len(),
             next_agent_index: 0,
             requests: VecDeque::new(),
-            last_heard_at: now,
+            last_received_at: now,
             unacknowledged: None,
             next_retry_at: now,
             retry_count: 0,
@@ -148,7 +148,7 @@ impl Discovery {
     }
 
     pub(super) fn get_silence(&self, now: HostTime) -> Duration {
-        now - self.last_heard_at
+        now - self.last_received_at
     }
 
     /// Returns the time for which either direction of the path to the primary has carried nothing.
@@ -236,7 +236,7 @@ impl Discovery {
         let is_short_gap = self.get_silence(now) < FAST_RETRY_INTERVAL;
         self.short_gap_count =
             if is_short_gap { self.short_gap_count.saturating_add(1) } else { 0 };
-        self.last_heard_at = now;
+        self.last_received_at = now;
         self.next_retry_at =
             now + if self.is_streaming() { FAST_RETRY_INTERVAL } else { PING_SILENCE };
         self.retry_count = 0;
@@ -353,7 +353,7 @@ impl Discovery {
             && packet.next_ping_at.is_some_and(|deadline| deadline <= now)
         {
             // The pings of `queue_retry` continue the series if the primary falls silent too.
-            let is_heard = now - self.last_heard_at < PING_SILENCE + RETRY_INTERVAL;
+            let is_heard = now - self.last_received_at < PING_SILENCE + RETRY_INTERVAL;
             packet.next_ping_at = is_heard.then_some(now + RETRY_INTERVAL);
             self.requests
                 .extend([route.primary, route.backup].map(|address| (Request::Ping, address)));

@@ -14,6 +14,7 @@ use std::time::Duration;
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::message::JoinCookie;
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
+use understudy_protocol::player::source::SourceId;
 use understudy_protocol::player::stream::{
     Frame, STREAM_WINDOW_BYTES, StreamBuffer, StreamReceiver, StreamSender,
 };
@@ -50,6 +51,7 @@ pub struct Connection {
     identity: SessionIdentity,
     key: SessionKey,
     port: Port,
+    source_id: Option<SourceId>,
     join_timeout: Duration,
     join_deadline: HostTime,
     /// The limit up to which an outage of the arbiter postpones `join_deadline`.
@@ -119,6 +121,7 @@ impl Connection {
             identity: SessionIdentity { claims: token.claims, salt },
             key: SessionKey::derive_key(&token.secret, &salt),
             port,
+            source_id: None,
             join_timeout: options.join_timeout,
             join_deadline: now + options.join_timeout,
             latest_join_deadline: now + options.silence_timeout,

@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use understudy_protocol::player::source::SourceId;
 use understudy_protocol::time::HostTime;
 
 use super::{Connection, TimingSample};
 
 const PREFETCHED_INPUT_BYTES: usize = 128;
+const PREFETCHED_UPDATE_BYTES: usize = 512;
 
 /// What the latest data packet has said.
 #[derive(Debug, Default)]
@@ -33,6 +35,12 @@ impl Connection {
         self.relay.get_or_insert_default();
     }
 
+    /// Makes a UDP session replace the one of its player id that has `source_id`, and take its address in the match.
+    /// Call it before the first [`Self::poll_transmit`].
+    pub fn set_source_id(&mut self, source_id: SourceId) {
+        self.source_id = Some(source_id);
+    }
+
     /// Asks the primary to take the rest of a TCP stream although the program does not read it, so that the
     /// session can end without cutting it. A primary that is short of memory does not.
     pub fn flush_inputs(&mut self) {
@@ -52,9 +60,15 @@ impl Connection {
         self.relay.as_ref().is_some_and(|relay| relay.bundle_destination == Some(destination))
     }
 
-    /// Starts to load the stream buffers, so that the cache misses of many connections overlap.
-    pub fn prefetch_buffers(&self) {
-        self.updates.prefetch_frames();
+    /// Starts to load what sending an input writes, so that the cache misses of many connections overlap.
+    pub fn prefetch_input_buffers(&self) {
+        self.inputs.prefetch_storage();
+        self.input_buffer.prefetch_storage(PREFETCHED_INPUT_BYTES);
+    }
+
+    /// The same for receiving an update.
+    pub fn prefetch_update_buffers(&self) {
+        self.updates.prefetch_storage(PREFETCHED_UPDATE_BYTES);
         self.inputs.prefetch_segments();
         self.input_buffer.prefetch_head(PREFETCHED_INPUT_BYTES);
     }

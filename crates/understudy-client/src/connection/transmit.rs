@@ -188,7 +188,11 @@ impl Connection {
 
     fn build_request(&mut self, request: Request, buffer: &mut PacketBuffer) -> usize {
         let join_request = match request {
-            Request::Join => JoinRequest::Create { port: self.port, cookie: self.join_cookie },
+            Request::Join => JoinRequest::Create {
+                port: self.port,
+                cookie: self.join_cookie,
+                source_id: self.source_id,
+            },
             Request::Query => JoinRequest::Query,
             Request::Locate => {
                 return encode_locate_request(&self.token, self.get_session_id(), buffer);

@@ -9,7 +9,7 @@ use super::POLL_INTERVAL;
 use super::intervals::Intervals;
 use super::peer::Peer;
 
-/// The extension of the timeout after a pause, or while a few peers in several racks are silent.
+/// The extension of the timeout after a pause.
 const SHORT_EXTENSION: Duration = Duration::from_millis(100);
 
 /// The extension while most paths are silent or lossy. It covers a takeover by the other side, and
@@ -34,10 +34,10 @@ impl ActiveClock {
 
     /// Advances to `now`, and returns the part of the step that was a stall.
     pub(super) fn advance_time(&mut self, now: HostTime, deadline: HostTime) -> Duration {
-        let stall = now - self.observed_at.max(deadline + POLL_INTERVAL);
-        self.active_time = self.active_time + (now - self.observed_at - stall);
+        let stalled_at = self.observed_at.max(deadline + POLL_INTERVAL);
+        self.active_time.0 += now.min(stalled_at).0.saturating_sub(self.observed_at.0);
         self.observed_at = self.observed_at.max(now);
-        stall
+        now - stalled_at
     }
 
     pub(super) fn get_time(&self) -> HostTime {
@@ -50,11 +50,36 @@ impl ActiveClock {
 pub(super) struct LocalHealth {
     short_until: HostTime,
     long_until: HostTime,
+    /// The end of the latest stall of this host.
+    stalled_at: HostTime,
+    /// Since when most paths have been lossy.
+    lossy_since: Option<HostTime>,
 }
 
 impl LocalHealth {
-    pub(super) fn record_pause(&mut self, active_now: HostTime) {
-        self.short_until = active_now + PAUSE_EXTENSION_DURATION;
+    pub(super) fn record_stall(
+        &mut self,
+        active_now: HostTime,
+        stall: Duration,
+        base_timeout: Duration,
+    ) {
+        if !stall.is_zero() {
+            self.stalled_at = active_now;
+        }
+        if stall >= base_timeout {
+            self.short_until = active_now + PAUSE_EXTENSION_DURATION;
+        }
+    }
+
+    /// Returns for how long most paths have been lossy.
+    pub(super) fn get_loss_duration(&self, active_now: HostTime) -> Duration {
+        active_now - self.lossy_since.unwrap_or(active_now)
+    }
+
+    /// Returns the time from which a silence can make a peer overdue. A peer on the same machine or
+    /// hypervisor may have shared a stall, and needs time to recover from it.
+    pub(super) fn get_observation_start(&self) -> HostTime {
+        self.stalled_at.max(self.short_until).max(self.long_until)
     }
 
     /// Returns the time to add to the timeout of every peer. Failed peers are no evidence, so an
@@ -67,12 +92,16 @@ impl LocalHealth {
         peers: impl Iterator<Item = &'a Peer>,
     ) -> Duration {
         let (mut peer_count, mut silent_count, mut lossy_count) = (0, 0, 0);
-        let mut silent_rack = None;
+        let (mut silent_rack, min_silence) = (None, base_timeout * 3 / 5);
         let mut has_independent_silences = false;
         for peer in peers.filter(|peer| peer.is_evaluated()) {
             peer_count += 1;
             lossy_count += usize::from(peer.is_lossy());
-            if peer.is_suspicious(active_now, base_timeout) || peer.reports_silence(base_timeout) {
+            // A noisy peer has a longer timeout, so neither condition holds below `min_silence`.
+            if peer.get_silence(active_now) >= min_silence
+                && (peer.is_suspicious(active_now, base_timeout)
+                    || peer.reports_silence(base_timeout))
+            {
                 silent_count += 1;
                 // This host would not survive the loss of its own rack, so that is no common cause.
                 has_independent_silences |=
@@ -80,17 +109,13 @@ impl LocalHealth {
                 silent_rack = Some(peer.get_rack());
             }
         }
-        // An extension outlasts its evidence, since peers return a few probes apart after an outage.
-        let until = active_now + Intervals::from_timeout(base_timeout).overdue_silence;
-        if has_independent_silences {
-            self.short_until = self.short_until.max(until);
-        }
         // Two of three peers may well have failed together, and the third shows that this host is connected.
         let is_isolated = silent_count * 2 > peer_count && silent_count >= peer_count.min(3);
-        if (has_independent_silences && is_isolated)
-            || (lossy_count >= 2 && lossy_count * 2 > peer_count)
-        {
-            self.long_until = until;
+        let is_lossy = lossy_count >= 2 && lossy_count * 2 > peer_count;
+        self.lossy_since = is_lossy.then(|| self.lossy_since.unwrap_or(active_now));
+        if (has_independent_silences && is_isolated) || is_lossy {
+            // An extension outlasts its evidence, since peers return a few probes apart after an outage.
+            self.long_until = active_now + Intervals::from_timeout(base_timeout).probed_silence;
         }
         if active_now < self.long_until {
             LONG_EXTENSION

@@ -7,7 +7,8 @@
 
 mod intervals;
 mod local_health;
-mod pause_history;
+mod noise;
+mod overdue;
 mod peer;
 mod player_reports;
 mod shard_monitor;
@@ -24,8 +25,9 @@ use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
 use self::intervals::Intervals;
+pub use self::intervals::{OVERDUE_GRACE, compute_takeover_timeout};
 use self::local_health::{ActiveClock, LocalHealth};
-use self::pause_history::{PauseHistory, can_afford_waiting};
+use self::overdue::OverduePolicy;
 use self::peer::Peer;
 use self::player_reports::PlayerReports;
 use self::shard_monitor::ShardMonitor;
@@ -39,6 +41,12 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The number of peers above which further watchers get no answer, about four times the largest
 /// fleet. Hosts that this one watches are always tracked.
 const MAX_PEER_COUNT: usize = 4096;
+
+/// A host announces that it is slow once most of its paths have been lossy for this long.
+const LOSS_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(30);
+
+/// Its primaries hand over after this time. If the whole network is lossy, the other hosts have announced that by then.
+const LOSSY_LINK_DELAY: Duration = Duration::from_millis(200);
 
 /// The verdict on one agent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,8 +81,9 @@ pub struct Detector {
     intervals: Intervals,
     clock: ActiveClock,
     local_health: LocalHealth,
-    pause_history: PauseHistory,
+    overdue_policy: OverduePolicy,
     player_reports: PlayerReports,
+    slow_until: HostTime,
     shard_monitor: ShardMonitor,
     /// The reports for the next call of `handle_timeout`: one for each takeover since the previous call.
     unsent_player_reports: Vec<(AgentId, PlayerReport)>,
@@ -83,13 +92,16 @@ pub struct Detector {
     /// The latest call of `handle_timeout`, and the latest one that ended a pause.
     polled_at: HostTime,
     resumed_at: HostTime,
+    /// The next heartbeats to all peers, and those to the peers that share a match.
     next_round_at: HostTime,
+    next_member_round_at: HostTime,
     next_deadline: HostTime,
     /// The watchers of an earlier agent at this address. One entry per watcher, up to
     /// `MAX_PEER_COUNT`; a watcher that is dropped on overflow asks again.
     replacement_notices: BTreeMap<AgentId, (SocketAddr, AgentId)>,
     /// The latest verdict per agent that the driver has not taken.
     health_changes: BTreeMap<AgentId, PeerHealth>,
+    has_overdue_change: bool,
 }
 
 impl Detector {
@@ -104,8 +116,9 @@ impl Detector {
             intervals: Intervals::from_timeout(base_timeout),
             clock: ActiveClock::new(now),
             local_health: LocalHealth::default(),
-            pause_history: PauseHistory::default(),
+            overdue_policy: OverduePolicy::new(base_timeout),
             player_reports: PlayerReports::default(),
+            slow_until: HostTime(0),
             shard_monitor: ShardMonitor::default(),
             unsent_player_reports: Vec::new(),
             peers: BTreeMap::new(),
@@ -113,15 +126,22 @@ impl Detector {
             polled_at: now,
             resumed_at: now,
             next_round_at: now,
+            next_member_round_at: now,
             next_deadline: now,
             replacement_notices: BTreeMap::new(),
             health_changes: BTreeMap::new(),
+            has_overdue_change: false,
         }
     }
 
     /// Sets the load that heartbeats announce.
     pub fn set_load(&mut self, load: HostLoad) {
         self.local_load = load;
+    }
+
+    /// Returns the load that heartbeats announce.
+    pub fn get_local_load(&self) -> HostLoad {
+        self.local_load
     }
 
     /// Sets the request that heartbeats announce.
@@ -160,10 +180,18 @@ impl Detector {
     pub fn get_local_status(&self) -> HostStatus {
         HostStatus {
             is_unreachable_for_players: self.player_reports.is_penalized(self.polled_at),
+            is_slow: self.polled_at < self.slow_until,
             shard_access: self.shard_monitor.get_access(),
             memory_request: self.memory_request,
             ..HostStatus::new(&self.local_record, self.local_load)
         }
+    }
+
+    /// Notes that a primary on this host is slow. For some time the host then gets no match from another slow
+    /// primary or from the rebalancer, since that match would be slow here too.
+    pub fn record_slow_primary(&mut self, now: HostTime) {
+        const SLOW_HOST_DURATION: Duration = Duration::from_secs(10);
+        self.slow_until = now + SLOW_HOST_DURATION;
     }
 
     /// Tells `agent` that players could not reach its primary. If the datagram is lost, the next takeover counts.
@@ -209,9 +237,13 @@ impl Detector {
         for agent in previous_partners {
             self.unwatch_host(agent);
         }
+        for (agent, peer) in &mut self.peers {
+            peer.is_partner = self.partners.contains(agent);
+        }
     }
 
-    /// Records an authenticated heartbeat of `sender`.
+    /// Records an authenticated heartbeat of `sender`. `now` may be the time of its arrival, up to
+    /// [`POLL_INTERVAL`] ago.
     pub fn handle_heartbeat(&mut self, now: HostTime, sender: AgentId, heartbeat: Heartbeat) {
         let active_now = self.advance_clock(now);
         let is_for_local_agent = heartbeat.receiver == self.local_record.identity.agent;
@@ -224,9 +256,6 @@ impl Detector {
                 let peer = self.peers.entry(sender).or_insert_with(|| {
                     Peer::new(active_now, heartbeat.reply_address, self.intervals)
                 });
-                if let Some(pause) = peer.get_failed_silence(active_now) {
-                    self.pause_history.record_pause(active_now, pause);
-                }
                 peer.handle_report(now, active_now, self.base_timeout, report);
                 is_probe
             }
@@ -277,6 +306,9 @@ impl Detector {
         self.polled_at = now;
         self.peers.retain(|_, peer| !peer.is_obsolete(active_now));
         self.evaluate_peers(active_now);
+        if self.local_health.get_loss_duration(active_now) >= LOSS_ANNOUNCEMENT_DELAY {
+            self.record_slow_primary(now);
+        }
 
         let is_round_due = now >= self.next_round_at;
         if is_round_due {
@@ -284,10 +316,20 @@ impl Detector {
             self.next_round_at =
                 if scheduled_at > now { scheduled_at } else { now + self.intervals.heartbeat };
         }
+        let is_member_round_due = now >= self.next_member_round_at;
+        if is_round_due || is_member_round_due {
+            let halfway =
+                HostTime(self.next_round_at.0 - self.intervals.member_heartbeat.as_nanos() as u64);
+            self.next_member_round_at = if halfway > now { halfway } else { self.next_round_at };
+        }
         self.next_deadline = self.next_round_at;
+        let is_takeover_early = self.overdue_policy.is_takeover_early(self.base_timeout);
         let status = self.get_local_status();
         let reply_address = self.local_record.identity.peer_address;
         for (&receiver, peer) in &mut self.peers {
+            let shares_match = peer.shares_match();
+            let is_round_due =
+                is_round_due || (is_member_round_due && shares_match && is_takeover_early);
             if let Some(report) = peer.poll_report(now, active_now, is_round_due, status) {
                 let introduction =
                     peer.needs_introduction().then(|| Box::new(self.local_record.clone()));
@@ -296,6 +338,16 @@ impl Detector {
             }
             if let Some(delay) = peer.get_probe_delay(active_now, self.base_timeout) {
                 self.next_deadline = self.next_deadline.min(now + delay);
+            }
+            if shares_match {
+                if is_takeover_early {
+                    self.next_deadline = self.next_deadline.min(self.next_member_round_at);
+                }
+                let overdue_at =
+                    peer.find_overdue_time(active_now, self.base_timeout, self.overdue_policy);
+                if overdue_at > active_now {
+                    self.next_deadline = self.next_deadline.min(now + (overdue_at - active_now));
+                }
             }
         }
         for (receiver, report) in self.unsent_player_reports.drain(..) {
@@ -321,6 +373,11 @@ impl Detector {
         std::mem::take(&mut self.health_changes)
     }
 
+    /// Returns whether [`Self::is_overdue`] has changed for any agent since the previous call.
+    pub fn take_overdue_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_overdue_change)
+    }
+
     /// Returns the registrations that other hosts have sent since the previous call.
     pub fn take_introductions(&mut self) -> Vec<HostRecord> {
         self.peers.values_mut().filter_map(Peer::take_introduction).collect()
@@ -331,38 +388,27 @@ impl Detector {
         self.peers.get(&agent).map_or(PeerHealth::Alive, Peer::get_health)
     }
 
-    /// Returns the time within which `agent`, which has failed, will probably be back, by the pauses of
-    /// the last minutes. It is zero if there was none, if its rack has failed with it, or if
-    /// waiting would put too many matches at risk.
-    pub fn get_expected_pause(&self, agent: AgentId) -> Duration {
-        let active_now = self.clock.get_time();
-        let get_failure = |peer| Some((Peer::get_rack(peer), peer.get_failed_silence(active_now)?));
-        let Some((rack, silence)) = self.peers.get(&agent).and_then(get_failure) else {
-            return Duration::ZERO;
-        };
-        let member_count = self.local_load.primary_count + self.local_load.backup_count;
-        let partner_count = self.peers.values().filter(|peer| peer.is_evaluated()).count();
-        if !can_afford_waiting(member_count as usize, partner_count) {
-            return Duration::ZERO;
-        }
-        let failures = self.peers.values().filter_map(get_failure);
-        match failures
-            .filter(|it| it.0 == rack && it.1.abs_diff(silence) < self.base_timeout)
-            .count()
-        {
-            1 => self.pause_history.get_expected_pause(active_now),
-            _ => Duration::ZERO,
-        }
+    /// Returns whether the heartbeats of `agent`, which shares a match, have been missing for longer than the noise of
+    /// their path explains. That precedes its failure, and is too weak to act on without further evidence.
+    pub fn is_overdue(&self, agent: AgentId) -> bool {
+        self.peers.get(&agent).is_some_and(Peer::is_overdue)
     }
 
-    /// Returns whether this host has sent no heartbeats for long enough to be suspected, at any time after `since`.
+    /// Returns whether the paths to most peers keep losing packets. Players then lose theirs too, so the primaries
+    /// of this host count as slow.
+    pub fn has_lossy_link(&self) -> bool {
+        self.local_health.get_loss_duration(self.clock.get_time()) >= LOSSY_LINK_DELAY
+    }
+
+    /// Returns whether this host has sent no heartbeats for long enough to lose a primary, at any time after `since`.
     pub fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
-        self.resumed_at > since || now - self.polled_at >= self.base_timeout * 3 / 5
+        let timeout = compute_takeover_timeout(self.base_timeout).min(self.base_timeout * 3 / 5);
+        self.resumed_at > since || now - self.polled_at >= timeout
     }
 
     /// Returns the arrival time of the latest heartbeat of `agent`.
-    pub fn get_last_heard(&self, agent: AgentId) -> Option<HostTime> {
-        self.peers.get(&agent)?.get_last_heard()
+    pub fn get_last_received_at(&self, agent: AgentId) -> Option<HostTime> {
+        self.peers.get(&agent)?.get_last_received_at()
     }
 
     /// Returns the current failure timeout for `agent`, without the extension for poor local health.
@@ -381,9 +427,7 @@ impl Detector {
     fn advance_clock(&mut self, now: HostTime) -> HostTime {
         let stall = self.clock.advance_time(now, self.next_deadline);
         let active_now = self.clock.get_time();
-        if stall >= self.base_timeout {
-            self.local_health.record_pause(active_now);
-        }
+        self.local_health.record_stall(active_now, stall, self.base_timeout);
         active_now
     }
 
@@ -394,7 +438,11 @@ impl Detector {
             &self.local_record.identity.rack,
             self.peers.values(),
         );
+        self.overdue_policy.observed_since = self.local_health.get_observation_start();
+        self.overdue_policy.survey_peers(active_now, self.base_timeout, self.peers.values());
         for (&agent, peer) in &mut self.peers {
+            self.has_overdue_change |=
+                peer.update_overdue(active_now, self.base_timeout, self.overdue_policy);
             if let Some(health) = peer.update_health(active_now, self.base_timeout, extension) {
                 self.health_changes.insert(agent, health);
             }

@@ -7,7 +7,9 @@ use understudy_protocol::heartbeat::{HeartbeatReport, HostStatus};
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::time::HostTime;
 
-use super::intervals::Intervals;
+use super::intervals::{Intervals, OVERDUE_GRACE, compute_takeover_timeout};
+use super::noise::Noise;
+use super::overdue::OverduePolicy;
 use super::{PeerHealth, PeerReport};
 
 /// The interval between probes to a failed peer. Packets to an address that does not resolve stay
@@ -20,9 +22,6 @@ const RECENT_FAILURE_SILENCE: Duration = Duration::from_millis(500);
 
 /// The silence after which a watcher gets no more heartbeats and is forgotten.
 const WATCHER_EXPIRY: Duration = Duration::from_secs(1);
-
-/// The recorded noise shrinks by one millisecond per second.
-const NOISE_DECAY_DIVISOR: u32 = 1000;
 
 /// The loss rate averages over about this many reports.
 const LOSS_WINDOW_REPORT_COUNT: u16 = 32;
@@ -43,20 +42,24 @@ pub(super) struct Peer {
     intervals: Intervals,
     rack: String,
     watch_count: usize,
+    /// Whether one of the watches is that of a partner.
+    pub is_partner: bool,
     health: PeerHealth,
+    is_overdue: bool,
     is_replaced: bool,
     /// The latest report and its arrival time on the host clock.
     latest_report: Option<(HostTime, HeartbeatReport)>,
     /// When the latest report or transfer data arrived.
-    heard_at: HostTime,
+    last_received_at: HostTime,
     /// When the current watch began. Earlier silence does not count.
     watched_at: HostTime,
     /// The latest time at which the peer is known to have heard this host.
     acknowledged_at: HostTime,
     /// The longest silence since the peer was last on time.
     episode_silence: Duration,
-    /// The longest recent silence that ended by itself, and when it did.
-    noise: (Duration, HostTime),
+    /// The noise of both directions, and that of the direction from the peer.
+    noise: Noise,
+    inbound_noise: Noise,
     loss_rate: u16,
     avoidance: Duration,
     recovered_at: HostTime,
@@ -72,14 +75,17 @@ impl Peer {
             intervals,
             rack: String::new(),
             watch_count: 0,
+            is_partner: false,
             health: PeerHealth::Alive,
+            is_overdue: false,
             is_replaced: false,
             latest_report: None,
-            heard_at: active_now,
+            last_received_at: active_now,
             watched_at: active_now,
             acknowledged_at: active_now,
             episode_silence: Duration::ZERO,
-            noise: (Duration::ZERO, active_now),
+            noise: Noise::default(),
+            inbound_noise: Noise::default(),
             loss_rate: 0,
             avoidance: Duration::ZERO,
             recovered_at: active_now,
@@ -101,7 +107,7 @@ impl Peer {
     pub(super) fn remove_watch(&mut self) {
         self.watch_count = self.watch_count.saturating_sub(1);
         if !self.is_watched() {
-            self.health = PeerHealth::Alive;
+            (self.health, self.is_overdue) = (PeerHealth::Alive, false);
         }
     }
 
@@ -122,8 +128,15 @@ impl Peer {
             }
             self.record_loss(report.sequence.saturating_sub(previous.sequence).saturating_sub(1));
             self.episode_silence = self.episode_silence.max(self.get_silence(active_now));
+            let mut silence = self.get_inbound_silence(active_now);
+            if !self.shares_match() {
+                // It would have been this much shorter with the heartbeats that a verdict relies on.
+                silence = silence
+                    .saturating_sub(self.intervals.heartbeat - self.intervals.member_heartbeat);
+            }
+            self.inbound_noise.record_silence(active_now, silence, base_timeout);
         }
-        self.heard_at = active_now;
+        self.last_received_at = active_now;
         if let Some(silence) = report.silence {
             let silence = u64::try_from(silence.as_nanos()).unwrap_or(u64::MAX);
             let acknowledged_at = HostTime(active_now.0.saturating_sub(silence));
@@ -132,19 +145,16 @@ impl Peer {
         self.is_reply_due |= report.is_probe;
         self.latest_report = Some((now, report));
 
-        if self.get_silence(active_now) < self.intervals.overdue_silence {
-            // A silence that the largest timeout would not have covered was a pause, not noise.
+        if self.get_silence(active_now) < self.intervals.probed_silence {
             let silence = std::mem::take(&mut self.episode_silence);
-            if silence < base_timeout * 2 && silence > self.get_noise(active_now) {
-                self.noise = (silence, active_now);
-            }
+            self.noise.record_silence(active_now, silence, base_timeout);
         }
     }
 
     pub(super) fn handle_transfer_data(&mut self, active_now: HostTime) {
         // The kernel of a stopped agent may still retransmit its data, so only a report ends a failure.
         if self.health != PeerHealth::Failed {
-            self.heard_at = active_now;
+            self.last_received_at = active_now;
             self.acknowledged_at = active_now;
         }
     }
@@ -154,6 +164,43 @@ impl Peer {
             self.loss_rate += (u16::MAX - self.loss_rate) / LOSS_WINDOW_REPORT_COUNT;
         }
         self.loss_rate -= self.loss_rate / LOSS_WINDOW_REPORT_COUNT;
+    }
+
+    /// Returns whether the peer has become overdue, or has ceased to be.
+    pub(super) fn update_overdue(
+        &mut self,
+        active_now: HostTime,
+        base_timeout: Duration,
+        policy: OverduePolicy,
+    ) -> bool {
+        let is_overdue = self.watch_count > usize::from(self.is_partner)
+            && active_now >= self.find_overdue_time(active_now, base_timeout, policy);
+        std::mem::replace(&mut self.is_overdue, is_overdue) != is_overdue
+    }
+
+    /// Returns when the peer is overdue unless it is heard. An overdue peer stays so until then.
+    pub(super) fn find_overdue_time(
+        &self,
+        active_now: HostTime,
+        base_timeout: Duration,
+        policy: OverduePolicy,
+    ) -> HostTime {
+        let observed_since = if self.is_overdue { HostTime(0) } else { policy.observed_since };
+        let timeout = self.get_takeover_timeout(active_now, base_timeout).max(policy.min_timeout);
+        self.last_received_at.max(self.watched_at).max(observed_since)
+            + timeout.saturating_sub(OVERDUE_GRACE)
+    }
+
+    pub(super) fn get_takeover_timeout(
+        &self,
+        active_now: HostTime,
+        base_timeout: Duration,
+    ) -> Duration {
+        self.inbound_noise.get_timeout(
+            active_now,
+            compute_takeover_timeout(base_timeout),
+            base_timeout,
+        )
     }
 
     /// Returns the new verdict if it differs from the previous one.
@@ -168,7 +215,7 @@ impl Peer {
             return None;
         } else if self.is_replaced {
             PeerHealth::Failed
-        } else if silence < self.intervals.overdue_silence {
+        } else if silence < self.intervals.probed_silence {
             PeerHealth::Alive
         } else if silence >= self.get_timeout(active_now, base_timeout) + extension {
             PeerHealth::Failed
@@ -198,7 +245,7 @@ impl Peer {
         let has_elapsed = |interval| self.last_sent_at.is_none_or(|time| now - time >= interval);
         let is_probe = self.is_watched()
             && (self.latest_report.is_none()
-                || self.get_silence(active_now) >= self.intervals.overdue_silence);
+                || self.get_silence(active_now) >= self.intervals.probed_silence);
         let is_due = if self.health == PeerHealth::Failed {
             let is_recent = self.get_silence(active_now) < RECENT_FAILURE_SILENCE;
             (is_round_due && is_recent) || has_elapsed(FAILED_PROBE_INTERVAL)
@@ -218,7 +265,7 @@ impl Peer {
         Some(HeartbeatReport {
             sent_at: now,
             sequence: self.next_sequence - 1,
-            silence: self.latest_report.as_ref().map(|_| active_now - self.heard_at),
+            silence: self.latest_report.as_ref().map(|_| active_now - self.last_received_at),
             loss_rate: self.loss_rate,
             is_watching: self.is_watched(),
             is_probe,
@@ -234,10 +281,10 @@ impl Peer {
         base_timeout: Duration,
     ) -> Option<Duration> {
         self.is_evaluated().then(|| {
-            let probe_delay = (self.intervals.overdue_silence)
+            let probe_delay = (self.intervals.probed_silence)
                 .saturating_sub(self.get_silence(active_now))
                 .max(self.intervals.probe);
-            let failure_at = self.heard_at + self.get_timeout(active_now, base_timeout);
+            let failure_at = self.last_received_at + self.get_timeout(active_now, base_timeout);
             if active_now < failure_at {
                 probe_delay.min(failure_at - active_now)
             } else {
@@ -247,22 +294,20 @@ impl Peer {
     }
 
     /// Returns the longer of the silences of the two directions.
-    fn get_silence(&self, active_now: HostTime) -> Duration {
-        (active_now - self.heard_at.max(self.watched_at)).max(self.heard_at - self.acknowledged_at)
+    #[inline]
+    pub(super) fn get_silence(&self, active_now: HostTime) -> Duration {
+        let inbound = active_now.0.saturating_sub(self.last_received_at.max(self.watched_at).0);
+        Duration::from_nanos(
+            inbound.max(self.last_received_at.0.saturating_sub(self.acknowledged_at.0)),
+        )
     }
 
-    /// Returns the time for which a peer that has failed has sent nothing.
-    pub(super) fn get_failed_silence(&self, active_now: HostTime) -> Option<Duration> {
-        (self.health == PeerHealth::Failed).then(|| active_now - self.heard_at)
-    }
-
-    fn get_noise(&self, active_now: HostTime) -> Duration {
-        let (silence, ended_at) = self.noise;
-        silence.saturating_sub((active_now - ended_at) / NOISE_DECAY_DIVISOR)
+    fn get_inbound_silence(&self, active_now: HostTime) -> Duration {
+        active_now - self.last_received_at.max(self.watched_at)
     }
 
     pub(super) fn get_timeout(&self, active_now: HostTime, base_timeout: Duration) -> Duration {
-        (self.get_noise(active_now) * 2).clamp(base_timeout, base_timeout * 2)
+        self.noise.get_timeout(active_now, base_timeout, base_timeout)
     }
 
     pub(super) fn is_suspicious(&self, active_now: HostTime, base_timeout: Duration) -> bool {
@@ -272,7 +317,7 @@ impl Peer {
     /// Returns whether the peer reports that it has not heard this host. Noise does not raise this
     /// threshold: a new delay on all paths first makes this host record noise, and then draws such reports.
     pub(super) fn reports_silence(&self, base_timeout: Duration) -> bool {
-        self.heard_at - self.acknowledged_at >= base_timeout * 3 / 5
+        self.last_received_at - self.acknowledged_at >= base_timeout * 3 / 5
     }
 
     pub(super) fn is_lossy(&self) -> bool {
@@ -282,6 +327,15 @@ impl Peer {
 
     pub(super) fn is_watched(&self) -> bool {
         self.watch_count > 0
+    }
+
+    /// Returns whether the peer is alive, and watched for more than being a partner.
+    pub(super) fn shares_match(&self) -> bool {
+        self.watch_count > usize::from(self.is_partner) && self.health != PeerHealth::Failed
+    }
+
+    pub(super) fn is_overdue(&self) -> bool {
+        self.is_overdue
     }
 
     /// Returns whether the peer is watched and has not failed.
@@ -294,7 +348,7 @@ impl Peer {
     }
 
     pub(super) fn is_obsolete(&self, active_now: HostTime) -> bool {
-        !self.is_watched() && active_now - self.heard_at > WATCHER_EXPIRY
+        !self.is_watched() && active_now - self.last_received_at > WATCHER_EXPIRY
     }
 
     pub(super) fn needs_introduction(&self) -> bool {
@@ -318,7 +372,7 @@ impl Peer {
         self.latest_report.as_ref().map(|(_, report)| report)
     }
 
-    pub(super) fn get_last_heard(&self) -> Option<HostTime> {
+    pub(super) fn get_last_received_at(&self) -> Option<HostTime> {
         self.latest_report.as_ref().map(|(arrived_at, _)| *arrived_at)
     }
 

@@ -1,10 +1,10 @@
-//! The choice of a host for a new primary, backup or spare.
+//! The choice of a host for a new primary or a new copy.
 
 use std::collections::BTreeMap;
 
 use twox_hash::XxHash3_64;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{HostIdentity, Rack, ReconfigurationCause, Separation};
+use understudy_protocol::records::{HostIdentity, Rack, Separation};
 use understudy_protocol::time::HostTime;
 
 use super::Placement;
@@ -14,11 +14,32 @@ use super::cpu::refuses_new_match;
 use super::cpu_admission::{CpuShortage, find_cpu_shortage};
 use super::crowding::Crowding;
 use super::host::Host;
+use super::planner::Replacement;
 use super::release::retain_preferred_release;
 use super::repair_memory::{has_memory_after_rack_loss, omit_reclaimable_memory};
 use super::sampling::{sample_by_capacity, sample_for_balance, sample_for_burst};
 use super::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::PeerHealth;
+
+/// The index of a member in the record of its match, which determines how its host accounts for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// The first member.
+    Primary,
+    /// The second member. It and the primary count against `replica_capacity`.
+    Backup,
+    /// The third member, or staged pages. It needs only memory, which a repair of another match may take.
+    Spare,
+    /// The fourth member. No published load counts it, and it gives way before its host is full.
+    SecondSpare,
+}
+
+impl Rank {
+    /// Returns the rank of the member with `index`.
+    pub fn from_index(index: usize) -> Self {
+        [Self::Primary, Self::Backup, Self::Spare].get(index).copied().unwrap_or(Self::SecondSpare)
+    }
+}
 
 /// What a host is chosen for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,62 +50,49 @@ pub enum Purpose {
     /// The backup of a new match on this host. It is never on a cordoned host, and is in another
     /// rack whenever one has a live host that accepts links, and is neither cordoned nor excluded.
     FirstBackup,
-    /// The same for a migration, which uses a cordoned host if no other has room. The rack of the
-    /// member that stays is in `avoid_racks`, since this host may be the one that leaves.
+    /// The successor of a backup that leaves, which uses a cordoned host if no other has room. The same
+    /// rule on racks applies if only one member stays.
     MigratedBackup,
-    /// A backup that replaces one in the rack or the zone of this host. It is never in that rack, or on a
-    /// cordoned host, and is better separated from this host than `avoid_racks`.
-    SeparatedBackup,
-    /// A backup that replaces the member on the host of this agent, and takes over its slot and its memory.
-    InPlaceBackup(AgentId),
-    /// The backup in a migration, made from the spare on the host of this agent unless that is cordoned
-    /// or cannot reach the arbiter.
-    PromotedSpare(AgentId),
     /// The backup for a repair, which holds the output of its match until it has a host. Its last
     /// resorts are a cordoned host, then the rack of this host, then a draining host, then one that must end spares.
     Backup,
-    /// A spare of a replica on this host. Its last resort is a cordoned host that is not draining.
+    /// A third member, or staged pages. Its last resort is a cordoned host that is not draining.
     Spare,
-    /// A spare that replaces one in the rack of a member. It is never in `avoid_racks`, or on a cordoned host.
-    ThirdRackSpare,
-    /// A second spare. It is in the cell of this host, never on a cordoned one, and no load counts it.
+    /// A fourth member. It is in the cell of this host, and never on a cordoned one.
     SecondSpare,
+    /// The successor of a copy that can also stay, so it uses no last resort.
+    Replacement(Replacement),
 }
 
 impl Purpose {
-    /// Returns the purpose of the new backup in a reconfiguration with this `cause`.
-    pub fn for_backup(cause: ReconfigurationCause) -> Self {
-        match cause {
-            ReconfigurationCause::Start => Self::FirstBackup,
-            ReconfigurationCause::Migration => Self::MigratedBackup,
-            _ => Self::Backup,
+    /// Returns the rank of the new copy.
+    pub fn get_rank(self) -> Rank {
+        match self {
+            Self::Primary => Rank::Primary,
+            Self::FirstBackup | Self::MigratedBackup | Self::Backup => Rank::Backup,
+            Self::Spare => Rank::Spare,
+            Self::SecondSpare => Rank::SecondSpare,
+            Self::Replacement(replacement) => replacement.rank,
         }
     }
 
     /// Returns whether `host` may be chosen at all.
     pub(super) fn allows_host(self, host: &Host) -> bool {
+        let has_ample_capacity = || {
+            let (capacity, load) = (host.record.memory_capacity_bytes, host.get_expected_load());
+            SecondSpareLimit::ADMISSION.allows_load(capacity, load, SecondSpareLoad::default())
+        };
         !host.is_unusable()
+            && (self.get_rank() != Rank::SecondSpare || has_ample_capacity())
             && match self {
                 Self::Primary | Self::FirstBackup => !host.is_cordoned(),
-                Self::SeparatedBackup => !host.is_cordoned() && !host.has_failing_link,
-                Self::ThirdRackSpare => !host.is_cordoned() && host.is_connected(),
-                Self::InPlaceBackup(agent) => host.record.identity.agent == agent,
-                Self::PromotedSpare(agent) => {
-                    host.record.identity.agent == agent
-                        && !host.is_cordoned()
-                        && !host.lacks_arbiter()
-                }
                 Self::MigratedBackup | Self::Spare => !host.is_draining(),
-                Self::SecondSpare => {
-                    let (capacity, load) =
-                        (host.record.memory_capacity_bytes, host.get_expected_load());
+                Self::SecondSpare => !host.is_cordoned() && !host.is_draining(),
+                Self::Replacement(_) => {
                     !host.is_cordoned()
                         && !host.is_draining()
-                        && SecondSpareLimit::ADMISSION.allows_load(
-                            capacity,
-                            load,
-                            SecondSpareLoad::default(),
-                        )
+                        && host.is_connected()
+                        && host.lost_shard_mask == 0
                 }
                 Self::Backup => true,
             }
@@ -98,7 +106,7 @@ pub struct PlacementRequest {
     pub purpose: Purpose,
     /// The memory that the host must have free.
     pub memory_bytes: u64,
-    /// The racks of the other copies. A backup or spare prefers a zone that is listed at most once, then
+    /// The racks of the copies that stay. A new copy prefers a zone that is listed at most once, then
     /// the rack that is listed least often, then the zone that is.
     pub avoid_racks: Vec<Rack>,
     /// Agents that are never chosen, such as the other member or one that has just refused.
@@ -108,6 +116,16 @@ pub struct PlacementRequest {
 impl PlacementRequest {
     fn list_separations(&self, host: &Host) -> impl Iterator<Item = Separation> {
         self.avoid_racks.iter().map(|rack| rack.get_separation(&host.record.identity))
+    }
+
+    fn allows_crowding(&self, host: &Host) -> bool {
+        let (crowding, member_count) =
+            (Crowding::new(self.list_separations(host)), self.avoid_racks.len() + 1);
+        !crowding.endangers_seal_quorum(member_count)
+            && match self.purpose {
+                Purpose::Replacement(replacement) => replacement.allows_crowding(crowding),
+                _ => true,
+            }
     }
 }
 
@@ -127,7 +145,7 @@ impl Placement {
             self.record_memory_shortage(now, request);
             return None;
         }
-        if request.purpose == Purpose::SecondSpare {
+        if request.purpose.get_rank() == Rank::SecondSpare {
             return sample_by_capacity(&mut random, &candidates)
                 .map(|it| it.record.identity.clone());
         }
@@ -244,7 +262,7 @@ impl Placement {
         for mut class in classes {
             let running_hosts: Vec<_> = class.iter().map(|&(host, _)| host).collect();
             class.retain(|(host, _)| Purpose::Primary.allows_host(host));
-            if has_room_for_pair(&class, memory_bytes)
+            if has_capacity_for_pair(&class, memory_bytes)
                 && admits_match(&running_hosts, memory_bytes)
                 && has_memory_after_rack_loss(&running_hosts, memory_bytes)
                 && find_cpu_shortage(&running_hosts).is_none()
@@ -258,7 +276,7 @@ impl Placement {
     /// Searches the whole fleet only if no partner is ideal, so a repair costs the same at any size.
     fn list_replica_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
         let partners = self.select_replica_hosts(now, request, self.list_partner_hosts());
-        if request.purpose == Purpose::SecondSpare
+        if request.purpose.get_rank() == Rank::SecondSpare
             || partners.first().is_some_and(|host| self.is_ideal_host(host, request))
         {
             return partners;
@@ -279,22 +297,18 @@ impl Placement {
             agent != self.local_agent
                 && !request.exclude_agents.contains(&agent)
                 && purpose.allows_host(host)
+                && request.allows_crowding(host)
         });
         let is_planned = matches!(purpose, Purpose::FirstBackup | Purpose::MigratedBackup);
-        let replaced_separation = (request.list_separations(self.get_local_host()).min())
-            .filter(|_| purpose == Purpose::SeparatedBackup)
-            .unwrap_or(Separation::SameRack);
         let is_separate = |(host, _): &(&Host, _)| {
-            self.get_member_separation(host, request) > replaced_separation
+            self.get_member_separation(host, request) > Separation::SameRack
         };
-        if matches!(purpose, Purpose::SeparatedBackup | Purpose::ThirdRackSpare)
-            || (is_planned && hosts.iter().any(|it| is_separate(it) && !it.0.has_failing_link))
-        {
+        if is_planned && hosts.iter().any(|it| is_separate(it) && !it.0.has_failing_link) {
             hosts.retain(is_separate);
         }
         hosts.retain(|(host, _)| {
             let load = omit_reclaimable_memory(host.get_reported_load(), request);
-            host.has_room(load, purpose, memory_bytes)
+            host.has_capacity(load, purpose, memory_bytes)
         });
         // A suspicion ends within the failure timeout, so it does not justify a last resort.
         let hosts = select_best_tier(hosts, |(host, _)| self.list_last_resorts(host, request));
@@ -311,10 +325,10 @@ impl Placement {
         // With one zone, every host has the zone of the member.
         let shares_zone = self.zone_count < 2
             && self.get_member_separation(host, request) == Separation::SameZone;
-        let (lacks_room, crowding, is_in_local_rack) = self.list_drawbacks(host, request);
+        let (lacks_capacity, crowding, is_in_local_rack) = self.list_drawbacks(host, request);
         self.list_last_resorts(host, request)
             == [false, false, false, false, false, shares_zone, false]
-            && !lacks_room
+            && !lacks_capacity
             && !is_in_local_rack
             && crowding.is_ideal(request.avoid_racks.len(), self.zone_count)
     }
@@ -322,7 +336,7 @@ impl Placement {
     /// Returns the reasons to use `host` only if no other has room, most serious first.
     fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 7] {
         let must_evict =
-            !host.has_room(host.get_reported_load(), request.purpose, request.memory_bytes);
+            !host.has_capacity(host.get_reported_load(), request.purpose, request.memory_bytes);
         let separation = self.get_member_separation(host, request);
         [
             host.has_failing_link,
@@ -335,15 +349,15 @@ impl Placement {
         ]
     }
 
-    /// Returns the separation of a backup on `host` from the member that stays. For a `ThirdRackSpare`
-    /// only the racks of the members count, and for another spare nothing.
+    /// Returns the separation of a backup on `host` from the only other member. Among more members,
+    /// their crowding decides.
     fn get_member_separation(&self, host: &Host, request: &PlacementRequest) -> Separation {
-        let separation = || request.list_separations(host).min().unwrap_or(Separation::Separate);
-        match request.purpose {
-            Purpose::MigratedBackup => separation(),
-            Purpose::ThirdRackSpare if separation() == Separation::SameRack => Separation::SameRack,
-            Purpose::Spare | Purpose::SecondSpare | Purpose::ThirdRackSpare => Separation::Separate,
-            _ => host.get_separation(self.get_local_host()),
+        match (request.purpose, &request.avoid_racks[..]) {
+            (Purpose::FirstBackup | Purpose::Backup, _) => {
+                host.get_separation(self.get_local_host())
+            }
+            (Purpose::MigratedBackup, [rack]) => rack.get_separation(&host.record.identity),
+            _ => Separation::Separate,
         }
     }
 
@@ -351,7 +365,7 @@ impl Placement {
     /// must not wait for abandoned choices to expire, so they never exclude a host.
     fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> (bool, Crowding, bool) {
         (
-            !host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes),
+            !host.has_capacity(host.get_expected_load(), request.purpose, request.memory_bytes),
             Crowding::new(request.list_separations(host)),
             host.rack_key == self.get_local_host().rack_key,
         )
@@ -402,7 +416,11 @@ impl Placement {
             health == PeerHealth::Alive
                 && Purpose::Primary.allows_host(host)
                 && !request.exclude_agents.contains(&host.record.identity.agent)
-                && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
+                && host.has_capacity(
+                    host.get_expected_load(),
+                    request.purpose,
+                    request.memory_bytes,
+                )
                 && !refuses_new_match(host.get_reported_load().cpu)
         });
         let ignores_avoidance = self.is_avoidance_general(now);
@@ -421,10 +439,10 @@ fn has_two_open_racks(hosts: &[(&Host, PeerHealth)]) -> bool {
 }
 
 /// Returns whether two of `hosts` have room for a member, in different racks unless there is only one.
-fn has_room_for_pair(hosts: &[(&Host, PeerHealth)], memory_bytes: u64) -> bool {
+fn has_capacity_for_pair(hosts: &[(&Host, PeerHealth)], memory_bytes: u64) -> bool {
     let has_one_rack = hosts.windows(2).all(|pair| pair[0].0.rack_key == pair[1].0.rack_key);
     let mut hosts = (hosts.iter().map(|&(host, _)| host))
-        .filter(|host| host.has_room(host.get_expected_load(), Purpose::Primary, memory_bytes));
+        .filter(|host| host.has_capacity(host.get_expected_load(), Purpose::Primary, memory_bytes));
     hosts
         .next()
         .is_some_and(|first| hosts.any(|host| has_one_rack || host.rack_key != first.rack_key))

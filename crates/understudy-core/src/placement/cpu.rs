@@ -5,10 +5,15 @@
 
 use std::ops::{Add, Mul};
 
+use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::records::{CpuLoad, MILLICORES_PER_CORE, convert_to_cores};
+use understudy_protocol::replication::CpuPressure;
 
 /// A host or a shard is saturated from this utilization. The rest is for transfers, heartbeats and bursts.
 pub const SATURATION_THRESHOLD: f64 = 0.85;
+
+/// From this utilization, threads often wait for a core.
+const BUSY_THRESHOLD: f64 = 0.6;
 
 /// A shard refuses new matches from this utilization. Its batches grow with its load, so it still keeps
 /// up somewhat above `SATURATION_THRESHOLD`.
@@ -120,6 +125,18 @@ impl CpuUtilization {
 /// Returns whether a host at `load`, or one of its shards, is saturated.
 pub fn is_saturated(load: CpuLoad) -> bool {
     CpuUtilization::new(load, CpuCost::default(), CpuCost::default()).is_saturated()
+}
+
+/// Returns the pressure on the host that announces `status`.
+pub fn classify_cpu_pressure(status: &HostStatus) -> CpuPressure {
+    let utilization = CpuUtilization::new(status.load.cpu, CpuCost::default(), CpuCost::default());
+    if status.is_slow || utilization.is_saturated() {
+        CpuPressure::Overloaded
+    } else if utilization.get_peak() >= BUSY_THRESHOLD {
+        CpuPressure::Busy
+    } else {
+        CpuPressure::Low
+    }
 }
 
 /// Returns whether the matches of a host at `load` leave no CPU for a new one, on any shard.

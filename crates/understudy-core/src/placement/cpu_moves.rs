@@ -1,7 +1,6 @@
 //! What CPU means for rebalancing: which moves relieve a saturated host, and which moves it forbids.
 //!
-//! A change of roles takes the traffic of a primary off this host, and the commits of any member. Its
-//! process stays as the spare, until the backup of that match copies it to a fourth host.
+//! A change of roles takes the traffic of a primary off this host. A copy also takes its process.
 
 use std::time::Duration;
 
@@ -24,10 +23,6 @@ const MIN_RELATIVE_COST: f64 = 0.5;
 
 /// The time over which a host sheds its excess. Its measurements show a move within that time.
 const RELIEF_DURATION: Duration = Duration::from_secs(2);
-
-/// The fraction of the excess of a host whose copies its partners together start in one poll. They
-/// decide from the same load, and that shows a copy only when it is complete.
-const COPY_FRACTION: f64 = 0.2;
 
 /// What one move does for a saturated host.
 #[derive(Debug, Clone, Copy)]
@@ -78,12 +73,13 @@ impl<'a> Move<'a> {
             cost: CpuCost { shard_millicores, ..CpuCost::default() },
         };
         let process_cost = CpuCost { process_millicores, ..CpuCost::default() };
-        let (source, cost) = match self.spare.filter(|_| self.member.is_spare_replaying) {
-            Some(_) if self.is_role_change() => (self.local, CpuCost::default()),
-            spare => (spare.unwrap_or(self.local), process_cost),
-        };
-        let backup = CpuShift { source, target: self.target, cost };
-        self.member.is_primary.then_some(traffic).into_iter().chain([backup])
+        let cost = if self.moves_process() { process_cost } else { CpuCost::default() };
+        let process = CpuShift { source: self.local, target: self.target, cost };
+        self.member.is_primary().then_some(traffic).into_iter().chain([process])
+    }
+
+    fn moves_process(&self) -> bool {
+        !self.member.member_agents.contains(&self.target.get_agent())
     }
 
     /// Returns whether a move that evens out counts leaves the CPU no less even. A host with few matches
@@ -101,14 +97,10 @@ impl<'a> Move<'a> {
     }
 
     /// Returns what the move does for a saturated host, if the hosts that gain load have room for it.
-    /// `draw` is uniform between 0 and the number of partners.
-    pub(super) fn find_relief(&self, draw: f64) -> Option<Relief> {
-        let relief = match self.is_role_change() {
-            true => self
-                .find_shard_relief()
-                .or_else(|| find_host_relief(self.local, self.member.cpu.cost.get_total())),
-            false => self.find_spare_relief(draw),
-        };
+    pub(super) fn find_relief(&self) -> Option<Relief> {
+        let millicores = self.list_cpu_shifts().map(|shift| shift.cost.get_total()).sum();
+        let relief = (self.find_shard_relief().filter(|_| self.is_role_change()))
+            .or_else(|| find_host_relief(self.local, millicores));
         relief.filter(|relief| {
             let max_utilization = (relief.utilization - MIN_UTILIZATION_DIFFERENCE)
                 .clamp(RELIEF_UTILIZATION, MAX_TARGET_UTILIZATION);
@@ -120,18 +112,10 @@ impl<'a> Move<'a> {
 
     fn find_shard_relief(&self) -> Option<Relief> {
         let utilization = convert_to_cores(self.member.cpu.whole_shard_millicores);
-        (self.member.is_primary && utilization >= SATURATION_THRESHOLD).then(|| Relief {
+        (self.member.is_primary() && utilization >= SATURATION_THRESHOLD).then(|| Relief {
             millicores: self.member.cpu.cost.shard_millicores,
             excess_millicores: (utilization - RELIEF_UTILIZATION) * f64::from(MILLICORES_PER_CORE),
             utilization,
         })
-    }
-
-    /// Only the backup makes this move, so the two members never race, and the players keep their primary.
-    fn find_spare_relief(&self, draw: f64) -> Option<Relief> {
-        let spare =
-            self.spare.filter(|_| self.member.is_spare_replaying && !self.member.is_primary)?;
-        find_host_relief(spare, self.member.cpu.cost.process_millicores)
-            .filter(|relief| draw * relief.millicores < COPY_FRACTION * relief.excess_millicores)
     }
 }

@@ -1,6 +1,6 @@
 //! The rule that spreads the copies of a match over zones and racks.
 
-use understudy_protocol::records::Separation;
+use understudy_protocol::records::{MAX_MEMBER_COUNT, Separation};
 
 /// The loss of a zone with this many of four members leaves a seal quorum.
 const MAX_ZONE_COPY_COUNT: usize = 2;
@@ -33,13 +33,20 @@ impl Crowding {
     }
 
     /// Returns whether a set of `member_count` survives more failures with this crowding than with
-    /// `other`, which justifies a copy. A second member in a zone matters only if it is the last.
+    /// `other`, which justifies a copy. A second member in a zone is harmless only among four: the pause of
+    /// one of three members removes it at once, which may leave that pair alone.
     pub(super) fn is_safer_than(self, other: Self, member_count: usize) -> bool {
-        let get_risk = |crowding: Self| match member_count > MAX_ZONE_COPY_COUNT {
+        let get_risk = |crowding: Self| match member_count == MAX_MEMBER_COUNT {
             true => Self { zone_copy_count: 0, ..crowding },
             false => crowding,
         };
         get_risk(self) < get_risk(other)
+    }
+
+    /// Returns whether the zone would have three of `member_count` four members. Its loss would leave
+    /// no seal quorum, whereas the match survives it without this copy.
+    pub(super) fn endangers_seal_quorum(self, member_count: usize) -> bool {
+        member_count == MAX_MEMBER_COUNT && self.zone_copy_count == MAX_ZONE_COPY_COUNT
     }
 
     /// Returns whether the host has its own rack, and a zone with at most the mean of `copy_count`

@@ -13,7 +13,7 @@ use understudy_protocol::time::HostTime;
 use super::cell_choice::CellKey;
 use super::cpu::{CpuCost, CpuUtilization, is_saturated};
 use super::refusal::find_exceeded_capacity;
-use super::{EXPIRY_CONFIRMATION_DELAY, Purpose};
+use super::{EXPIRY_CONFIRMATION_DELAY, Purpose, Rank};
 use crate::detector::{PeerHealth, PeerReport};
 
 /// A choice that the load of its host does not reflect after this time was abandoned.
@@ -88,16 +88,10 @@ pub(super) struct Host {
 
 impl Purpose {
     fn select_count(self, load: &mut HostLoad) -> &mut u32 {
-        match self {
-            Self::Primary => &mut load.primary_count,
-            Self::FirstBackup
-            | Self::MigratedBackup
-            | Self::SeparatedBackup
-            | Self::PromotedSpare(_)
-            | Self::Backup => &mut load.backup_count,
-            Self::Spare | Self::ThirdRackSpare | Self::SecondSpare | Self::InPlaceBackup(_) => {
-                &mut load.spare_count
-            }
+        match self.get_rank() {
+            Rank::Primary => &mut load.primary_count,
+            Rank::Backup => &mut load.backup_count,
+            Rank::Spare | Rank::SecondSpare => &mut load.spare_count,
         }
     }
 }
@@ -297,7 +291,7 @@ impl Host {
     }
 
     /// Returns whether one more replica or spare fits beside `load`. A spare needs only memory.
-    pub(super) fn has_room(&self, load: HostLoad, purpose: Purpose, memory_bytes: u64) -> bool {
+    pub(super) fn has_capacity(&self, load: HostLoad, purpose: Purpose, memory_bytes: u64) -> bool {
         find_exceeded_capacity(&self.record, load, purpose, memory_bytes).is_none()
     }
 
@@ -310,17 +304,10 @@ impl Host {
     /// by all processes, since failures rotate the roles and every role costs about the same CPU.
     pub(super) fn get_utilization(&self, purpose: Purpose) -> f64 {
         let load = self.expected_load;
-        let count = match purpose {
-            Purpose::Primary => f64::from(load.primary_count) * 2.0,
-            Purpose::FirstBackup
-            | Purpose::MigratedBackup
-            | Purpose::SeparatedBackup
-            | Purpose::PromotedSpare(_)
-            | Purpose::Backup => count_replicas(load) as f64,
-            Purpose::Spare
-            | Purpose::ThirdRackSpare
-            | Purpose::SecondSpare
-            | Purpose::InPlaceBackup(_) => count_processes(load) as f64 / 1.5,
+        let count = match purpose.get_rank() {
+            Rank::Primary => f64::from(load.primary_count) * 2.0,
+            Rank::Backup => count_replicas(load) as f64,
+            Rank::Spare | Rank::SecondSpare => count_processes(load) as f64 / 1.5,
         };
         let memory_share =
             load.memory_bytes as f64 / self.record.memory_capacity_bytes.max(1) as f64;

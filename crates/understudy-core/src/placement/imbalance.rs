@@ -173,6 +173,12 @@ impl ImbalanceTracker {
         deviation.is_some_and(|it| it.excess > URGENT_EXCESS * it.mean && it.is_severe())
     }
 
+    /// Returns whether `agent` has more processes than starts and ends explain. Only it can move them.
+    pub(super) fn has_severe_process_excess(&self, agent: AgentId) -> bool {
+        let deviation = self.deviations.get(&(LoadMetric::Processes, agent));
+        deviation.is_some_and(|it| it.excess > 0.0 && it.is_severe())
+    }
+
     /// Returns whether `shift` would leave its source below the tolerance.
     pub(super) fn causes_deficit(&self, shift: LoadShift) -> bool {
         self.find_deviations(shift)

@@ -34,8 +34,8 @@ use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRec
 use understudy_protocol::time::HostTime;
 
 use self::cell_choice::CellChooser;
-pub use self::choice::{PlacementRequest, Purpose};
-pub use self::cpu::{CpuCost, SATURATION_THRESHOLD, is_saturated};
+pub use self::choice::{PlacementRequest, Purpose, Rank};
+pub use self::cpu::{CpuCost, SATURATION_THRESHOLD, classify_cpu_pressure, is_saturated};
 pub use self::cpu_admission::CpuShortage;
 pub use self::cpu_meter::{
     CPU_SAMPLE_INTERVAL, CpuMeter, CpuSample, ProcessSample, ReplicaCpu, ShardSample,
@@ -46,7 +46,7 @@ pub use self::rebalance::{MovableMember, RebalanceAdvice};
 use self::rebalance_schedule::RebalanceSchedule;
 pub use self::refusal::{RefusalReason, find_refusal_reason};
 use self::repair_memory::MemoryShortage;
-pub use self::repair_memory::choose_evicted_spares;
+pub use self::repair_memory::choose_evicted_copies;
 pub use self::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::{Detector, PeerHealth, PeerReport};
 

@@ -1,24 +1,22 @@
 //! Advice to move one member of a match away from this host.
 //!
-//! In a move the other member is primary, the target is backup, and this host holds the spare. If
-//! the target held the spare, that is only a change of roles. Any other target needs a copy of the
-//! match, and the former spare is dropped.
+//! A primary first hands over to its backup. The target then takes the index of the member in the record.
+//! If it held the spare, the two change roles. Any other target needs a copy, and the member leaves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
-use understudy_protocol::records::Separation;
 use understudy_protocol::time::HostTime;
 
 use super::cpu::is_saturated;
 use super::cpu_meter::ReplicaCpu;
 use super::cpu_moves::Relief;
-use super::crowding::Crowding;
 use super::host::Host;
 use super::imbalance::{CorrectionDelay, LoadMetric, LoadShift};
-use super::{Placement, Purpose};
+use super::planner::{Replacement, list_other_hosts};
+use super::{Placement, Purpose, Rank};
 
 /// New matches correct a mild imbalance that is shorter than this.
 const IMBALANCE_DURATION: Duration = Duration::from_secs(10);
@@ -44,18 +42,37 @@ const COPY_TARGET_COUNT: usize = 4;
 /// A protected member on this host that the rebalancer may move.
 #[derive(Debug, Clone, PartialEq)]
 pub struct MovableMember {
-    /// Whether it is the primary.
-    pub is_primary: bool,
-    /// The agent of the other member.
-    pub peer: AgentId,
-    /// The name of the host of the spare, if that is ready.
-    pub spare_host: Option<String>,
-    /// Whether that spare replays the log, and so uses as much CPU as a backup.
-    pub is_spare_replaying: bool,
+    /// Its index in `member_agents`: 0, 1 or 2.
+    pub index: usize,
+    /// The agents of the members in the record, the primary first.
+    pub member_agents: Vec<AgentId>,
+    /// The agent with the staged pages of the match. They count as its spare, and use no CPU.
+    pub staged_agent: Option<AgentId>,
     /// The memory that the match reserves on each host.
     pub memory_bytes: u64,
     /// Its measured CPU.
     pub cpu: ReplicaCpu,
+}
+
+impl MovableMember {
+    pub(super) fn get_rank(&self) -> Rank {
+        Rank::from_index(self.index)
+    }
+
+    pub(super) fn is_primary(&self) -> bool {
+        self.get_rank() == Rank::Primary
+    }
+
+    /// Returns the agent of the primary after a move of this member.
+    fn get_next_primary(&self) -> Option<AgentId> {
+        self.member_agents.get(usize::from(self.is_primary())).copied()
+    }
+
+    /// Returns the agent with which this member can change roles.
+    fn get_spare(&self) -> Option<AgentId> {
+        let spare = self.member_agents.get(2).copied().or(self.staged_agent);
+        spare.filter(|_| self.get_rank() <= Rank::Backup)
+    }
 }
 
 /// One move.
@@ -63,7 +80,7 @@ pub struct MovableMember {
 pub struct RebalanceAdvice {
     /// The index of the member that leaves.
     pub member_index: usize,
-    /// The host of the new backup.
+    /// The host that takes its index in the record.
     pub target: HostIdentity,
     /// Whether `target` holds the spare, so that nothing is copied.
     pub is_role_change: bool,
@@ -80,10 +97,8 @@ enum MoveReason {
     RoleChange,
     /// Processes are uneven. Copies have their own interval, so changes of roles go on between them.
     CopyForProcesses,
-    /// This host, one of its shards, or the host of the spare is saturated.
+    /// This host or one of its shards is saturated.
     Saturation,
-    /// A repair that found no other room has left both members in one rack.
-    SharedRack,
 }
 
 /// A move that is under consideration.
@@ -92,58 +107,27 @@ pub(super) struct Move<'a> {
     member_index: usize,
     pub member: &'a MovableMember,
     pub local: &'a Host,
+    /// The host of the primary after the move.
     pub peer: &'a Host,
-    pub spare: Option<&'a Host>,
     pub target: &'a Host,
 }
 
 impl Move<'_> {
     pub(super) fn is_role_change(&self) -> bool {
-        self.spare.is_some_and(|spare| spare.get_agent() == self.target.get_agent())
-    }
-
-    /// Returns whether the target has room, the members stay as separate as they are, and the match ends
-    /// in at least as many racks and zones as before.
-    fn is_possible(&self) -> bool {
-        let members = [self.local, self.peer];
-        let compute_crowding =
-            |third: &Host| Crowding::new(members.map(|it| it.get_separation(third)));
-        let count_racks = |third: Option<&Host>| {
-            members
-                .into_iter()
-                .chain(third)
-                .map(|host| host.rack_key)
-                .collect::<BTreeSet<_>>()
-                .len()
-        };
-        let separation = self.local.get_separation(self.peer);
-        let keeps_zones = separation != Separation::Separate
-            || self.spare.is_none_or(|it| compute_crowding(self.target) <= compute_crowding(it));
-        let memory_bytes = if self.is_role_change() { 0 } else { self.member.memory_bytes };
-        self.target.get_agent() != self.peer.get_agent()
-            && self.target.has_room(
-                self.target.get_expected_load(),
-                Purpose::MigratedBackup,
-                memory_bytes,
-            )
-            && self.target.get_separation(self.peer) >= separation
-            && count_racks(Some(self.target)) >= count_racks(self.spare)
-            && keeps_zones
+        self.member.get_spare() == Some(self.target.get_agent())
     }
 
     fn list_shifts(&self) -> impl Iterator<Item = LoadShift> {
-        let create_shift = |metric, source: &Host, target: &Host| LoadShift {
+        let create_shift = |metric, target: &Host| LoadShift {
             metric,
-            source: source.get_agent(),
+            source: self.local.get_agent(),
             target: target.get_agent(),
         };
-        let dropped_spare = self.spare.filter(|_| !self.is_role_change());
         [
-            self.member
-                .is_primary
-                .then(|| create_shift(LoadMetric::Primaries, self.local, self.peer)),
-            Some(create_shift(LoadMetric::Replicas, self.local, self.target)),
-            dropped_spare.map(|spare| create_shift(LoadMetric::Processes, spare, self.target)),
+            self.member.is_primary().then(|| create_shift(LoadMetric::Primaries, self.peer)),
+            (self.member.get_rank() <= Rank::Backup)
+                .then(|| create_shift(LoadMetric::Replicas, self.target)),
+            (!self.is_role_change()).then(|| create_shift(LoadMetric::Processes, self.target)),
         ]
         .into_iter()
         .flatten()
@@ -215,7 +199,9 @@ impl Placement {
         self.list_partner_hosts()
             .filter(|host| !deficits.contains_key(&host.get_agent()))
             .filter(|host| {
-                host.report.and_then(|it| it.status).is_none_or(|it| !it.is_unreachable_for_players)
+                host.report
+                    .and_then(|it| it.status)
+                    .is_none_or(|it| !it.is_unreachable_for_players && !it.is_slow)
             })
             .filter(|host| {
                 host.is_heard()
@@ -241,9 +227,8 @@ impl Placement {
             return Some((chosen, None));
         }
         let allows_relief = self.rebalance_schedule.allows_relief(now);
-        let draw = random.f64() * self.partners.len() as f64;
         let moves = self.list_moves(now, random, members).into_iter().filter_map(|candidate| {
-            let relief = allows_relief.then(|| candidate.find_relief(draw)).flatten();
+            let relief = allows_relief.then(|| candidate.find_relief()).flatten();
             let (reason, gain) = match relief {
                 Some(relief) => (MoveReason::Saturation, relief.millicores),
                 None => {
@@ -252,19 +237,16 @@ impl Placement {
                     (self.find_reason(now, &candidate, gain)?, gain)
                 }
             };
-            (self.is_move_due(now, &candidate, reason) && candidate.is_possible()).then_some((
-                reason,
-                gain,
-                (candidate, relief),
-            ))
+            (self.is_move_due(now, &candidate, reason) && self.is_move_possible(&candidate))
+                .then_some((reason, gain, (candidate, relief)))
         });
         let best =
             moves.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(.., chosen)| chosen)
     }
 
-    /// Returns the change of roles of the largest member, if such moves can free `missing_bytes`. The
-    /// member becomes a spare, which the repair that has requested the memory can end.
+    /// Returns the move of the largest member to the staged pages of its match, if such moves can free
+    /// `missing_bytes`. The repair that has requested the memory can itself evict members of larger sets.
     fn choose_move_for_repair<'a>(
         &'a self,
         now: HostTime,
@@ -273,10 +255,11 @@ impl Placement {
     ) -> Option<Move<'a>> {
         let (local, targets) = (self.get_local_host(), self.list_open_partners(now));
         let moves = members.iter().enumerate().filter_map(|(member_index, member)| {
-            let (peer, name) = (self.hosts.get(&member.peer)?, member.spare_host.as_ref()?);
-            let target = *targets.iter().find(|host| host.record.identity.name == *name)?;
-            let candidate = Move { member_index, member, local, peer, spare: Some(target), target };
-            (peer.is_connected() && candidate.is_possible()).then_some(candidate)
+            let (peer, agent) =
+                (self.hosts.get(&member.get_next_primary()?)?, member.staged_agent?);
+            let target = *targets.iter().find(|host| host.get_agent() == agent)?;
+            let candidate = Move { member_index, member, local, peer, target };
+            (peer.is_connected() && self.is_move_possible(&candidate)).then_some(candidate)
         });
         let movable_bytes =
             moves.clone().map(|it| it.member.memory_bytes).fold(0, u64::saturating_add);
@@ -285,15 +268,45 @@ impl Placement {
         moves.max_by_key(|it| it.member.memory_bytes).filter(|_| is_useful)
     }
 
+    /// Returns whether the target has room, and the match is no more crowded afterwards.
+    fn is_move_possible(&self, candidate: &Move<'_>) -> bool {
+        let Move { member, target, .. } = *candidate;
+        let is_role_change = candidate.is_role_change();
+        let memory_bytes = if is_role_change { 0 } else { member.memory_bytes };
+        let purpose =
+            if member.get_rank() == Rank::Spare { Purpose::Spare } else { Purpose::MigratedBackup };
+        if !target.has_capacity(target.get_expected_load(), purpose, memory_bytes) {
+            return false;
+        }
+        if member.member_agents.contains(&target.get_agent()) {
+            return is_role_change;
+        }
+        let agents = member
+            .member_agents
+            .iter()
+            .chain(member.staged_agent.iter().filter(|_| !is_role_change));
+        let hosts = agents.map(|agent| Some(&self.hosts.get(agent)?.record.identity));
+        hosts.collect::<Option<Vec<_>>>().is_some_and(|hosts| {
+            let other_hosts = list_other_hosts(&hosts, member.index);
+            Replacement::new(member.get_rank(), hosts[member.index], &other_hosts)
+                .allows_host(&target.record.identity, &other_hosts)
+        })
+    }
+
+    fn is_copy_due(&self, now: HostTime, is_relief: bool) -> bool {
+        let is_urgent = is_relief || self.imbalance.has_severe_process_excess(self.local_agent);
+        self.rebalance_schedule.allows_copy(now, is_urgent)
+    }
+
     /// Every pause of a partner adds primaries to this host, and only its own pause or a move takes
     /// them away. At the usual rate of moves, a host that never pauses would end with only primaries.
     fn is_move_due(&self, now: HostTime, candidate: &Move<'_>, reason: MoveReason) -> bool {
         let is_relief = reason == MoveReason::Saturation;
         if !candidate.is_role_change() {
-            return self.rebalance_schedule.allows_copy(now, is_relief);
+            return self.is_copy_due(now, is_relief);
         }
         let has_excess =
-            candidate.member.is_primary && self.imbalance.has_urgent_excess(self.local_agent);
+            candidate.member.is_primary() && self.imbalance.has_urgent_excess(self.local_agent);
         self.rebalance_schedule.allows_role_change(now, is_relief || has_excess)
     }
 
@@ -311,54 +324,41 @@ impl Placement {
             .into_iter()
             .filter(|host| ignores_avoidance || !host.is_avoided(now))
             .collect();
-        let target_agents: BTreeSet<_> = targets.iter().map(|host| host.get_agent()).collect();
-        let hosts_by_name: BTreeMap<_, _> =
-            self.list_partner_hosts().map(|host| (&host.record.identity.name, host)).collect();
-        let has_other_rack = self.list_partner_hosts().any(|host| host.rack_key != local.rack_key);
-        let has_unbalanced_host =
-            LoadMetric::ALL.into_iter().any(|it| self.imbalance.is_unbalanced(it));
-        let is_host_saturated = |host: &Host| is_saturated(host.get_reported_load().cpu);
-        let allows_copy = |is_urgent| self.rebalance_schedule.allows_copy(now, is_urgent);
+        let targets_by_agent: BTreeMap<_, _> =
+            targets.iter().map(|&host| (host.get_agent(), host)).collect();
+        let needs_relief = is_saturated(local.get_reported_load().cpu);
+        if !needs_relief && !LoadMetric::ALL.into_iter().any(|it| self.imbalance.is_unbalanced(it))
+        {
+            return Vec::new();
+        }
         // A storm of pauses takes many turns, and this keeps them short.
-        let may_need_copy = self.imbalance.is_unbalanced(LoadMetric::Processes)
+        let may_need_copy = needs_relief
+            || self.imbalance.is_unbalanced(LoadMetric::Processes)
             || !self.rebalance_schedule.has_recent_failure(now);
+        let has_copies = may_need_copy && self.is_copy_due(now, needs_relief);
+        let copy_count = if has_copies { COPY_TARGET_COUNT } else { 0 };
 
         let mut moves = Vec::new();
         for (member_index, member) in members.iter().enumerate() {
-            let Some(peer) = self.hosts.get(&member.peer) else { continue };
-            let spare =
-                member.spare_host.as_ref().and_then(|name| hosts_by_name.get(name).copied());
-            let shares_rack = has_other_rack && peer.rack_key == local.rack_key;
-            let needs_relief = [local].into_iter().chain(spare).any(is_host_saturated);
-            let is_movable = match shares_rack {
-                true => !member.is_primary,
-                false => {
-                    (has_unbalanced_host || needs_relief)
-                        && spare.is_some()
-                        && (!member.is_primary || target_agents.contains(&member.peer))
-                }
-            };
-            if is_movable {
-                let has_copies =
-                    allows_copy(needs_relief) && (shares_rack || may_need_copy || needs_relief);
-                let copy_count = if has_copies { COPY_TARGET_COUNT } else { 0 };
-                let copy_targets = (0..copy_count).filter_map(|_| random.choice(&targets).copied());
-                let spare_target = spare.filter(|spare| target_agents.contains(&spare.get_agent()));
-                moves.extend(
-                    (spare_target.into_iter().chain(copy_targets))
-                        .filter(|target| !has_other_rack || target.rack_key != peer.rack_key)
-                        .map(|target| Move { member_index, member, local, peer, spare, target }),
-                );
-            }
+            let peer = member.get_next_primary().and_then(|agent| match member.is_primary() {
+                true => targets_by_agent.get(&agent).copied(),
+                false => self.hosts.get(&agent),
+            });
+            let Some(peer) = peer else { continue };
+            let copy_targets = (0..copy_count).filter_map(|_| random.choice(&targets).copied());
+            let spare = member.get_spare().and_then(|agent| targets_by_agent.get(&agent).copied());
+            moves.extend((spare.into_iter().chain(copy_targets)).map(|target| Move {
+                member_index,
+                member,
+                local,
+                peer,
+                target,
+            }));
         }
         moves
     }
 
     fn find_reason(&self, now: HostTime, candidate: &Move<'_>, gain: f64) -> Option<MoveReason> {
-        let Move { local, peer, target, .. } = candidate;
-        if local.rack_key == peer.rack_key && target.rack_key != peer.rack_key {
-            return Some(MoveReason::SharedRack);
-        }
         // A host with too many primaries must be able to shed them. It gets backups back cheaply.
         let causes_deficit = |shift: LoadShift| {
             (shift.metric == LoadMetric::Primaries || !candidate.is_role_change())

@@ -41,6 +41,9 @@ const MAX_COPY_INTERVAL: Duration = Duration::from_secs(20);
 /// for this limit and for the shortest interval.
 const MAX_ROLE_CHANGE_COUNT: usize = 4;
 
+/// The copies that a saturated or severely overfull host may have in progress. The primaries on other hosts send them.
+const MAX_RELIEF_COPY_COUNT: usize = 3;
+
 #[derive(Debug)]
 pub(super) struct RebalanceSchedule {
     /// No move of any kind starts before this time.
@@ -52,7 +55,7 @@ pub(super) struct RebalanceSchedule {
     next_relief_at: HostTime,
     latest_role_change_at: HostTime,
     role_change_count: usize,
-    is_copying: bool,
+    copy_count: usize,
     latest_failure_at: Option<HostTime>,
     /// The watched hosts that have failed lately and have not answered since.
     failed_at: BTreeMap<AgentId, HostTime>,
@@ -68,7 +71,7 @@ impl RebalanceSchedule {
             next_relief_at: now,
             latest_role_change_at: now,
             role_change_count: 0,
-            is_copying: false,
+            copy_count: 0,
             latest_failure_at: None,
             failed_at: BTreeMap::new(),
         }
@@ -101,7 +104,7 @@ impl RebalanceSchedule {
     pub(super) fn allows_copy(&self, now: HostTime, is_urgent: bool) -> bool {
         let is_restoring =
             |&time: &HostTime| (MAX_PAUSE_DURATION..SETTLING_TIME).contains(&(now - time));
-        !self.is_copying
+        self.copy_count < if is_urgent { MAX_RELIEF_COPY_COUNT } else { 1 }
             && (is_urgent || now >= self.next_copy_at)
             && !self.failed_at.values().any(is_restoring)
     }
@@ -133,7 +136,7 @@ impl RebalanceSchedule {
             self.latest_role_change_at = now;
             self.next_role_change_at = now + MAX_ROLE_CHANGE_INTERVAL;
         } else {
-            self.is_copying = true;
+            self.copy_count += 1;
         }
     }
 
@@ -147,7 +150,7 @@ impl RebalanceSchedule {
             }
             self.next_role_change_at
         } else {
-            self.is_copying = false;
+            self.copy_count = self.copy_count.saturating_sub(1);
             self.next_copy_at = started_at + interval.clamp(MIN_COPY_INTERVAL, MAX_COPY_INTERVAL);
             self.next_copy_at
         };

@@ -4,8 +4,8 @@ use std::fmt;
 
 use understudy_protocol::records::{HostLoad, HostRecord};
 
-use super::Purpose;
 use super::host::count_replicas;
+use super::{Purpose, Rank};
 
 /// Why a running host cannot receive a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,11 +58,8 @@ pub(super) fn find_exceeded_capacity(
     purpose: Purpose,
     memory_bytes: u64,
 ) -> Option<RefusalReason> {
-    let adds_member = !matches!(
-        purpose,
-        Purpose::Spare | Purpose::ThirdRackSpare | Purpose::SecondSpare | Purpose::InPlaceBackup(_)
-    );
-    if adds_member && count_replicas(load) >= record.replica_capacity.into() {
+    if purpose.get_rank() <= Rank::Backup && count_replicas(load) >= record.replica_capacity.into()
+    {
         Some(RefusalReason::ReplicaCapacity)
     } else if load.memory_bytes.saturating_add(memory_bytes) > record.memory_capacity_bytes {
         Some(RefusalReason::MemoryCapacity)

@@ -1,5 +1,6 @@
 //! The memory for the repair of one match, which the mean request of admission does not ensure.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use understudy_protocol::records::HostLoad;
 use understudy_protocol::time::HostTime;
 
 use super::host::Host;
-use super::{Placement, PlacementRequest, Purpose};
+use super::{Placement, PlacementRequest, Purpose, Rank};
 
 /// A repair requests memory once it has searched for this time, and until it has not for as long.
 const SHORTAGE_DELAY: Duration = Duration::from_millis(500);
@@ -36,8 +37,8 @@ fn count_missing_bytes(host: &Host, memory_bytes: u64) -> u64 {
 }
 
 impl Placement {
-    /// Chooses the partner that should free memory for `request`, which has found no host. Of several
-    /// such repairs, the smallest goes first.
+    /// Chooses the partner that should free memory for `request`, which has found no host, in another
+    /// rack if possible. Of several such repairs, the smallest goes first.
     pub(super) fn record_memory_shortage(&mut self, now: HostTime, request: &PlacementRequest) {
         let memory_bytes = request.memory_bytes;
         let previous = self.memory_shortage.filter(|it| now - it.latest_search_at < SHORTAGE_DELAY);
@@ -52,12 +53,16 @@ impl Placement {
                 // A request for memory frees no slot on a host that has the memory.
                 let load = omit_reclaimable_memory(host.get_reported_load(), request);
                 count_missing_bytes(host, memory_bytes) > 0
-                    || host.has_room(load, request.purpose, memory_bytes)
+                    || host.has_capacity(load, request.purpose, memory_bytes)
             })
             .map(|host| (count_missing_bytes(host, memory_bytes), host.get_agent()))
             .collect();
         // If some host has the memory, the search has failed for another reason.
-        let Some(&best) = hosts.iter().min().filter(|best| best.0 > 0) else { return };
+        let local_rack = self.get_local_host().rack_key;
+        let best = hosts
+            .iter()
+            .min_by_key(|it| (it.0 > 0, self.hosts[&it.1].rack_key == local_rack, **it));
+        let Some(&best) = best.filter(|best| best.0 > 0) else { return };
         let ((missing_bytes, agent), progressed_at) = match previous {
             Some(previous) if previous.request.memory_bytes < memory_bytes => return,
             Some(previous) => match hosts.iter().find(|it| it.1 == previous.request.agent) {
@@ -109,36 +114,39 @@ pub(super) fn has_memory_after_rack_loss(hosts: &[&Host], memory_bytes: u64) -> 
         let counts = domains.entry(if has_one_rack { index } else { host.rack_key }).or_default();
         counts.0 += 1;
         counts.1 +=
-            usize::from(host.has_room(host.get_expected_load(), Purpose::Spare, memory_bytes));
+            usize::from(host.has_capacity(host.get_expected_load(), Purpose::Spare, memory_bytes));
     }
     let (host_count, free_count) =
         domains.values().fold((0, 0), |total, counts| (total.0 + counts.0, total.1 + counts.1));
     domains.values().all(|lost| host_count - lost.0 < 2 || free_count - lost.1 >= 2)
 }
 
-/// Returns `load` without the memory that its host frees for `request`: that of its spares, or that
-/// of the replaced member.
+/// Returns `load` without the memory that its host frees for `request`: that of the copies which
+/// other matches can spare.
 pub(super) fn omit_reclaimable_memory(load: HostLoad, request: &PlacementRequest) -> HostLoad {
     let reclaimable_bytes = match request.purpose {
         Purpose::Backup => load.spare_memory_bytes,
-        Purpose::InPlaceBackup(_) => request.memory_bytes,
         _ => 0,
     };
     HostLoad { memory_bytes: load.memory_bytes.saturating_sub(reclaimable_bytes), ..load }
 }
 
-/// Returns those of `spares`, each with its reserved memory, that a host ends to free `missing_bytes`
-/// for a repair, or none if all would not suffice. The largest stay, since they fit on the fewest hosts.
-pub fn choose_evicted_spares(mut spares: Vec<(MatchId, u64)>, missing_bytes: u64) -> Vec<MatchId> {
-    spares.sort_unstable_by_key(|&(match_id, bytes)| std::cmp::Reverse((bytes, match_id)));
-    let total_bytes: u128 = spares.iter().map(|&(_, bytes)| u128::from(bytes)).sum();
+/// Returns the matches of those `copies`, each with its rank and its reserved memory, that a host evicts to
+/// free `missing_bytes` for a repair, or none if all would not suffice. Primaries stay first, then backups,
+/// then the largest, since they fit on the fewest hosts.
+pub fn choose_evicted_copies(
+    mut copies: Vec<(MatchId, Rank, u64)>,
+    missing_bytes: u64,
+) -> Vec<MatchId> {
+    copies.sort_unstable_by_key(|&(match_id, rank, bytes)| (rank, Reverse((bytes, match_id))));
+    let total_bytes: u128 = copies.iter().map(|&(.., bytes)| u128::from(bytes)).sum();
     let Some(mut surplus_bytes) = total_bytes.checked_sub(missing_bytes.into()) else {
         return Vec::new();
     };
-    spares.retain(|&(_, bytes)| {
+    copies.retain(|&(.., bytes)| {
         let remainder = surplus_bytes.checked_sub(bytes.into());
         surplus_bytes = remainder.unwrap_or(surplus_bytes);
         remainder.is_none()
     });
-    spares.into_iter().map(|(match_id, _)| match_id).collect()
+    copies.into_iter().map(|(match_id, ..)| match_id).collect()
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use understudy_protocol::ids::Revision;
+use understudy_protocol::replication::TakeoverCause;
 use understudy_protocol::time::HostTime;
 
 use super::environment::{ArbiterOperation, ArbiterRequest, Claim, Environment};
@@ -18,6 +19,8 @@ pub(super) struct ArbiterClient {
     pub confirmed_at: Option<HostTime>,
     /// The `revision` of the latest request.
     pub requested_revision: Revision,
+    /// The cause of the latest claim on a new epoch.
+    pub takeover_cause: Option<TakeoverCause>,
     is_in_flight: bool,
     /// Whether the latest request was a write.
     is_write: bool,
@@ -29,6 +32,17 @@ pub(super) struct ArbiterClient {
 impl ArbiterClient {
     pub fn needs_read(&self, now: HostTime) -> bool {
         self.is_read_requested || now < self.uncertain_until
+    }
+
+    /// Requests a read, unless a request is in flight. Its answer has the record too, and a read after it would
+    /// delay the next claim.
+    pub fn poll_record(&mut self) {
+        self.is_read_requested |= !self.is_in_flight;
+    }
+
+    /// Returns whether the outcome of the latest write is unknown.
+    pub fn is_write_uncertain(&self, now: HostTime) -> bool {
+        (self.is_in_flight && self.is_write) || now < self.uncertain_until
     }
 
     pub fn record_timeout(&mut self, now: HostTime) {
@@ -47,6 +61,11 @@ impl ReplicaState {
 
     pub fn can_send_request(&self, now: HostTime) -> bool {
         !self.arbiter.is_in_flight && !self.timers.is_running(Timer::ArbiterRetry, now)
+    }
+
+    /// Only a failed write delays the next. Players may wait for it after any number of reads.
+    pub fn can_send_write(&self, now: HostTime) -> bool {
+        !self.arbiter.is_in_flight && (!self.arbiter.is_write || self.can_send_request(now))
     }
 
     pub fn send_request(
@@ -68,11 +87,11 @@ impl ReplicaState {
         &mut self,
         now: HostTime,
         environment: &mut impl Environment,
-        create_claim: impl FnOnce(&Self) -> Claim,
+        create_claim: impl FnOnce(&mut Self) -> Claim,
     ) {
         if !self.is_stored() || self.is_record_lost() || self.is_closed() {
             self.arbiter.is_read_requested = true;
-        } else if self.can_send_request(now) {
+        } else if self.can_send_write(now) {
             let claim = Box::new(create_claim(self));
             self.send_request(environment, ArbiterOperation::Swap(claim), true);
         }

@@ -29,9 +29,14 @@ pub(super) struct SealedMember {
 enum Stage {
     /// It waits for a seal quorum.
     Sealing,
-    /// It copies the highest log of a seal quorum.
-    Fetching { source: ReplicaId, end: EntryPosition, receiver: LogReceiver, heard_at: HostTime },
-    /// `source` has discarded entries that the claimant lacks, and is asked to take over.
+    /// It copies the highest log of a seal quorum, and the files of its records.
+    Fetching {
+        source: ReplicaId,
+        end: EntryPosition,
+        receiver: LogReceiver,
+        last_received_at: HostTime,
+    },
+    /// `source` has discarded entries that the claimant lacks, or files of it do not arrive, and is asked to take over.
     Resigning { source: ReplicaId, started_at: HostTime },
 }
 
@@ -39,13 +44,23 @@ enum Stage {
 pub(super) struct Claimant {
     stage: Stage,
     sealed_members: Vec<SealedMember>,
+    /// The members whose log has not arrived.
+    failed_sources: Vec<ReplicaId>,
     started_at: HostTime,
+    /// Since when the fetch of a file has failed.
+    blocked_since: Option<HostTime>,
 }
 
 impl Claimant {
     pub fn new(now: HostTime, state: &mut ReplicaState) -> Self {
         state.timers.set_timer(Timer::Transmission, now);
-        Self { stage: Stage::Sealing, sealed_members: Vec::new(), started_at: now }
+        Self {
+            stage: Stage::Sealing,
+            sealed_members: Vec::new(),
+            failed_sources: Vec::new(),
+            started_at: now,
+            blocked_since: None,
+        }
     }
 
     pub fn get_sealed_members(&self) -> &[SealedMember] {
@@ -73,6 +88,7 @@ impl Claimant {
 
     fn enter_stage(&mut self, now: HostTime, state: &mut ReplicaState, stage: Stage) {
         self.stage = stage;
+        state.drop_unstored_entries();
         state.timers.set_timer(Timer::Transmission, now);
     }
 
@@ -95,7 +111,7 @@ impl Claimant {
                 });
             }
             (
-                Stage::Fetching { source, receiver, heard_at, .. },
+                Stage::Fetching { source, receiver, last_received_at, end },
                 &Body::Suffix { base, fragment, is_last },
             ) if *source == sender => {
                 let Some(base) = base else {
@@ -106,10 +122,15 @@ impl Claimant {
                     );
                     return Ok(());
                 };
-                *heard_at = now;
                 let previous_progress = receiver.get_progress(state);
                 receiver.match_base(state, base);
                 receiver.receive_fragment(state, fragment, Epoch(state.get_epoch().0 - 1))?;
+                // An answer without bytes counts only while a file is awaited.
+                if receiver.get_position(state) == *end
+                    || receiver.get_progress(state) != previous_progress
+                {
+                    *last_received_at = now;
+                }
                 if is_last && receiver.get_progress(state) != previous_progress {
                     state.timers.set_timer(Timer::Transmission, now);
                 }
@@ -132,16 +153,32 @@ impl Claimant {
         {
             state.try_send_claim(now, environment, |state| state.create_end_claim(end));
         } else if now - self.started_at > SLOW_TAKEOVER_TIME {
-            state.arbiter.is_read_requested = true;
+            state.arbiter.poll_record();
         }
-        let log_end = state.log.get_end().position;
+        let is_blocked = state.log.find_missing_file().is_some()
+            && environment.get_host_report().is_process_blocked;
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
+        let log_end = state.log.get_stored_end().position;
         let failed_source = match self.stage {
             Stage::Sealing => None,
             Stage::Fetching { end, .. } if log_end == end => {
                 self.stage = Stage::Sealing;
                 None
             }
-            Stage::Fetching { source, heard_at: since, .. }
+            Stage::Fetching { source, .. }
+                if self.blocked_since.is_some_and(|since| now - since >= SILENCE_TIMEOUT) =>
+            {
+                // A source without a process could only hand over again.
+                let can_lead = |it: &SealedMember| {
+                    it.replica == source && it.reply.execution.process.is_some()
+                };
+                if self.sealed_members.iter().any(can_lead) {
+                    self.enter_stage(now, state, Stage::Resigning { source, started_at: now });
+                    return false;
+                }
+                Some(source)
+            }
+            Stage::Fetching { source, last_received_at: since, .. }
             | Stage::Resigning { source, started_at: since } => {
                 if now - since < SILENCE_TIMEOUT {
                     return false;
@@ -152,6 +189,8 @@ impl Claimant {
         if let Some(source) = failed_source {
             // The rank of the local log has not decreased, so any other seal quorum will do.
             self.sealed_members.retain(|member| member.replica != source);
+            self.failed_sources.retain(|replica| *replica != source);
+            self.failed_sources.push(source);
             self.enter_stage(now, state, Stage::Sealing);
         }
         if self.sealed_members.len() + 1 < state.get_members().get_seal_size() {
@@ -159,13 +198,14 @@ impl Claimant {
         }
         // A member whose records are not adopted must discard its process.
         // Each lease covers a few round trips.
-
         state.timers.start_timer(
             Timer::SealGrace,
             state.grants.expires_at.max(now + state.settings.lease_duration),
         );
-        let is_alive =
-            |member: &Member| environment.get_health(member.host.agent) == PeerHealth::Alive;
+        let is_alive = |member: &Member| {
+            environment.get_health(member.host.agent) == PeerHealth::Alive
+                && !environment.is_overdue(member.host.agent)
+        };
         // Without any process nothing can resume, so the wait is free.
         let has_process = state.process.is_some()
             || self.sealed_members.iter().any(|it| it.reply.execution.process.is_some());
@@ -176,7 +216,12 @@ impl Claimant {
         {
             return false;
         }
-        let highest = self.sealed_members.iter().max_by_key(|member| member.reply.log_end);
+        let has_failed = |member: &SealedMember| self.failed_sources.contains(&member.replica);
+        let working_count = self.sealed_members.iter().filter(|it| !has_failed(it)).count();
+        let needs_all = working_count + 1 < state.get_members().get_seal_size();
+        let highest = (self.sealed_members.iter())
+            .filter(|member| needs_all || !has_failed(member))
+            .max_by_key(|member| (member.reply.log_end, !has_failed(member)));
         let Some(&source) = highest.filter(|member| member.reply.log_end > log_end) else {
             return true;
         };
@@ -188,7 +233,7 @@ impl Claimant {
                 source: source.replica,
                 end: source.reply.log_end,
                 receiver,
-                heard_at: now,
+                last_received_at: now,
             },
         );
         false

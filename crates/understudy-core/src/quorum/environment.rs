@@ -4,21 +4,29 @@ use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, Revision, Step};
 use understudy_protocol::records::Member;
-use understudy_protocol::replication::{ClockSample, Configuration, HostReport, Message};
+use understudy_protocol::replication::{
+    ClockSample, Configuration, Departure, HostReport, Message,
+};
 
-use crate::detector::PeerHealth;
+use super::timers::{MAX_SILENCE_TIMEOUT, MIN_TAKEOVER_TIME, SILENCE_TIMEOUT};
+use crate::detector::{PeerHealth, compute_takeover_timeout};
 
 /// What a node asks of its driver. No method blocks.
 pub trait Environment {
     /// Returns the verdict of the failure detector on a host of `Node::list_peers`.
     fn get_health(&self, agent: AgentId) -> PeerHealth;
+    /// Returns whether the match has players, and `Detector::is_overdue` is true for such a host.
+    fn is_overdue(&self, agent: AgentId) -> bool;
+    /// Returns whether the match has players, and `Detector::has_lossy_link` is true.
+    fn has_lossy_link(&self) -> bool;
     /// Returns the condition of the local host and process.
     fn get_host_report(&self) -> HostReport;
     /// Returns the clock of the match on this primary.
     fn get_clock_sample(&self) -> ClockSample;
-    /// Returns a new replica identifier on a host with capacity, and not on one of `excluded`.
-    /// `host_name` is the choice of the operator, if there is one.
-    fn choose_learner(&mut self, excluded: &[&Member], host_name: Option<&str>) -> Option<Member>;
+    /// Returns the time that a whole snapshot of the local process would take.
+    fn estimate_copy_time(&self) -> Duration;
+    /// Returns a new replica identifier on a host with capacity.
+    fn choose_learner(&mut self, request: &LearnerRequest<'_>) -> Option<Member>;
     /// Sends a datagram. Player packets that were queued earlier leave first, because a message can
     /// return the lease that authorised them. The same holds for the answers of `Node::handle_message`.
     fn send_message(&mut self, receiver: &Member, message: &Message<'_>);
@@ -31,10 +39,25 @@ pub trait Environment {
 pub struct Settings {
     /// The number of members that the match aims for, from 2 to 4.
     pub member_count: usize,
-    /// The shortest lease. A takeover waits for it, so it is less than the failure timeout.
+    /// The shortest lease of two or three members. A takeover waits for it, so it is less than the failure timeout.
     pub lease_duration: Duration,
+    /// The failure timeout of a quiet pair of hosts.
+    pub failure_timeout: Duration,
     /// A unique seed for jitter.
     pub random_seed: u64,
+}
+
+impl Settings {
+    /// Returns the shortest lease of four members, whose takeover does not wait for the failure timeout.
+    pub(super) fn get_short_lease_duration(&self) -> Duration {
+        (compute_takeover_timeout(self.failure_timeout) + MIN_TAKEOVER_TIME)
+            .min(self.lease_duration)
+    }
+
+    /// Returns the time after which a silent or blocked replica has failed, whatever the verdict on its host.
+    pub(super) fn get_silence_timeout(&self) -> Duration {
+        self.failure_timeout.clamp(SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT)
+    }
 }
 
 /// A request to the arbiter.
@@ -96,6 +119,28 @@ pub enum ArbiterReply {
     Unavailable,
 }
 
+/// The constraints on the host of a new learner.
+#[derive(Debug, Clone, Copy)]
+pub struct LearnerRequest<'a> {
+    /// All replicas of the match. Their hosts cannot take another.
+    pub excluded: &'a [&'a Member],
+    /// Those that remain members beside the learner, the primary first.
+    pub staying: &'a [&'a Member],
+    /// The member whose index in the record the learner takes, and its request to leave.
+    pub replaced: Option<(&'a Member, &'a Departure)>,
+    /// The index that the learner will have in the record.
+    pub member_index: usize,
+    /// Whether players wait for the copy.
+    pub is_urgent: bool,
+}
+
+impl LearnerRequest<'_> {
+    /// Returns the name of the only acceptable host, if there is one.
+    pub fn get_host_name(&self) -> Option<&str> {
+        self.replaced?.1.get_host_name()
+    }
+}
+
 /// A snapshot that a primary needs. It has one at a time.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CopyRequest {
@@ -109,7 +154,7 @@ pub struct CopyRequest {
     pub is_urgent: bool,
 }
 
-/// Why a node no longer exists. The driver removes it, and answers further messages with `Gone`.
+/// Why a node no longer exists. The driver removes it, and answers further messages with `ReplicaNotFound`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Completion {
     /// The match continues without this replica.

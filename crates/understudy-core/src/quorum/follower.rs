@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use understudy_protocol::ids::{ReplicaId, Step};
+use understudy_protocol::records::Member;
 use understudy_protocol::replication::{
-    AnswerMode, Append, Body, ClaimPriority, ClockSample, EntryPosition, LeaseRequest, LogProgress,
-    Report, TakeoverCause,
+    AnswerMode, Append, Body, ClaimPriority, ClockSample, Departure, EntryPosition, LeaseRequest,
+    LogProgress, Report, TakeoverCause,
 };
 use understudy_protocol::time::HostTime;
 
@@ -15,10 +16,10 @@ use super::receiver::{LogReceiver, WINDOW_BYTES};
 use super::state::ReplicaState;
 use super::suspicion::{Candidate, Opinion, Suspicion};
 use super::timers::{
-    KEEPALIVE_INTERVAL, LEARNER_TIMEOUT, MAX_BATCH_DURATION, MAX_BATCH_INTERVAL, MAX_RETRY_DELAY,
-    MIN_RETRY_DELAY, QUORUM_TIMEOUT, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME, Timer,
+    BATCH_INTERVAL, KEEPALIVE_INTERVAL, LATE_CLAIM_TIMEOUT, LEARNER_TIMEOUT, MAX_RETRY_DELAY,
+    MIN_RETRY_DELAY, QUORUM_TIMEOUT, SLOW_TAKEOVER_TIME, Timer, adapt_batch_interval,
 };
-use crate::detector::PeerHealth;
+use crate::detector::{PeerHealth, compute_takeover_timeout};
 
 /// The released steps that a lazy follower runs together.
 #[derive(Debug)]
@@ -40,10 +41,18 @@ struct LatestAppend {
 #[derive(Debug)]
 pub(super) struct Follower {
     pub receiver: LogReceiver,
+    /// The learners and the absent members that this replica had as the primary, which it offers to its successor.
+    pub former_learners: Vec<Member>,
     started_at: HostTime,
     latest_append: Option<LatestAppend>,
     /// When the primary was last heard, or this follower began to listen.
-    heard_at: HostTime,
+    last_received_at: HostTime,
+    /// Whether a local delay has moved that time since the primary was last heard.
+    has_restarted_silence: bool,
+    /// Whether `Timer::Silence` has expired once since then.
+    has_extended_silence: bool,
+    /// Whether the host of the primary has not counted as failed at some time in this epoch.
+    has_seen_live_host: bool,
     priority: ClaimPriority,
     /// The last step that the process may be given.
     execution_limit: Step,
@@ -57,6 +66,14 @@ pub(super) struct Follower {
     /// The latest request of a claimant, with its `position` and `received_offset`.
     pending_fetch: Option<(EntryPosition, u64)>,
     suspicion: Option<Suspicion>,
+    /// Whether it polls the primary too.
+    is_probing: bool,
+    /// Whether it may claim soon. Otherwise it sends one poll, which gives the backup its opinion.
+    needs_opinions: bool,
+    /// Whether another lazy follower will verify for the backup, so that a suspicion starts no batch.
+    is_catch_up_deferred: bool,
+    /// Whether only the poll keeps it from claiming.
+    pub has_verdict: bool,
     /// A reason to claim without a poll, and when it was last given.
     takeover_request: Option<(TakeoverCause, HostTime)>,
     next_poll_at: HostTime,
@@ -65,21 +82,29 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(now: HostTime, state: &mut ReplicaState) -> Self {
-        state.timers.set_timer(Timer::Silence, now + SILENCE_TIMEOUT);
+        state.timers.set_timer(Timer::Silence, now + state.settings.get_silence_timeout());
         Self {
             receiver: LogReceiver::Unmatched(state.log.get_end().position),
+            former_learners: Vec::new(),
             started_at: now,
             latest_append: None,
-            heard_at: now,
+            last_received_at: now,
+            has_restarted_silence: false,
+            has_extended_silence: false,
+            has_seen_live_host: false,
             priority: ClaimPriority::Lazy,
             execution_limit: Step(0),
-            batch: Batch { target: None, started_at: now, interval: MAX_BATCH_INTERVAL },
+            batch: Batch { target: None, started_at: now, interval: BATCH_INTERVAL },
             retained_offset: 0,
             snapshot_end_offset: 0,
             is_answer_due: false,
             awaited_step: None,
             pending_fetch: None,
             suspicion: None,
+            is_probing: false,
+            needs_opinions: false,
+            is_catch_up_deferred: false,
+            has_verdict: false,
             takeover_request: None,
             next_poll_at: now,
             next_notice_at: now,
@@ -89,7 +114,7 @@ impl Follower {
     /// Returns the follower of the next epoch. One that was outvoted must not claim before the others.
     pub fn enter_epoch(&self, now: HostTime, state: &mut ReplicaState) -> Self {
         let priority = self.priority.clamp(ClaimPriority::Unverified, ClaimPriority::Lazy);
-        Self { priority, ..Self::new(now, state) }
+        Self { priority, former_learners: self.former_learners.clone(), ..Self::new(now, state) }
     }
 
     pub fn record_snapshot(&mut self, state: &ReplicaState) {
@@ -99,10 +124,28 @@ impl Follower {
             (ClaimPriority::Unverified, None, true);
     }
 
-    /// Notes a message of the primary, or the end of a local pause in which none could arrive.
+    pub fn record_file(&mut self) {
+        self.is_answer_due = true;
+    }
+
+    /// Notes a message of the primary, or the end of a pause of the clock.
     pub fn reset_silence(&mut self, now: HostTime, state: &mut ReplicaState) {
-        self.heard_at = now;
-        state.timers.set_timer(Timer::Silence, now + SILENCE_TIMEOUT);
+        self.last_received_at = now;
+        (self.has_restarted_silence, self.has_extended_silence) = (false, false);
+        state.timers.set_timer(Timer::Silence, now + state.settings.get_silence_timeout());
+    }
+
+    /// Restarts the silence after the first local delay in it, in which no message could be read.
+    pub fn record_delay(&mut self, now: HostTime, state: &mut ReplicaState) {
+        if !self.has_restarted_silence {
+            self.reset_silence(now, state);
+            self.has_restarted_silence = true;
+        }
+    }
+
+    /// Starts any suspicion anew. The members have not answered the polls of this replica as a learner.
+    pub fn reset_suspicion(&mut self) {
+        self.suspicion = None;
     }
 
     pub fn request_takeover(&mut self, now: HostTime, cause: TakeoverCause) {
@@ -129,6 +172,24 @@ impl Follower {
             && state.process.as_ref().is_some_and(|it| it.get_executed_step() < step)
     }
 
+    pub fn is_execution_awaited(&self) -> bool {
+        self.awaited_step.is_some()
+            || self.suspicion.is_some()
+            || self.priority == ClaimPriority::Backup
+    }
+
+    /// Returns whether it owes an acknowledgement once its process has finished a step, and none before.
+    pub fn is_awaiting_step(&self, state: &ReplicaState) -> bool {
+        self.awaited_step.is_some_and(|step| self.is_running(state, step)) && !self.is_answer_due
+    }
+
+    /// Returns whether it is the backup, and nothing needs the results of its process before the next append.
+    pub fn is_running_ahead(&self) -> bool {
+        self.priority == ClaimPriority::Backup
+            && self.awaited_step.is_none()
+            && self.suspicion.is_none()
+    }
+
     pub fn get_primary_clock(&self) -> Option<(HostTime, ClockSample)> {
         self.latest_append.map(|append| (append.received_at, append.clock))
     }
@@ -147,10 +208,14 @@ impl Follower {
     ) -> Result<Option<Body<'static>>, MalformedEntry> {
         match (state.configuration.find_member_index(sender), body) {
             (None, _) => return Ok(Some(state.describe_configuration(false))),
+            // It shows that the primary runs, but not that its log arrives.
+            (Some(0), Body::Poll { .. }) => {
+                self.suspicion.iter_mut().for_each(|suspicion| suspicion.record_answer(now));
+            }
             (Some(0), _) => self.reset_silence(now, state),
             (Some(member_index), &Body::Poll { priority, is_answer }) => {
                 if let Some(suspicion) = &mut self.suspicion {
-                    suspicion.record_opinion(Opinion { member_index, priority, received_at: now });
+                    suspicion.record_opinion(Opinion { member_index, priority, observed_at: None });
                 }
                 return Ok((!is_answer).then(|| self.create_poll(state, true)));
             }
@@ -159,7 +224,7 @@ impl Follower {
         match *body {
             Body::Append(append) => self.handle_append(now, state, &append)?,
             Body::Preview(fragment) if self.receiver.is_matched() => {
-                state.log.receive_fragment(fragment, state.configuration.epoch)?
+                state.receive_fragment(fragment, state.get_epoch())?
             }
             Body::Seal => {
                 return Ok(Some(Body::Sealed(Box::new(state.create_seal_reply(now)))));
@@ -192,6 +257,7 @@ impl Follower {
                 }
             }
         }
+        self.suspicion.iter_mut().for_each(|suspicion| suspicion.record_answer(now));
         if append.is_closing {
             state.close_epoch();
         }
@@ -215,7 +281,8 @@ impl Follower {
         }
         self.execution_limit = self.execution_limit.max(append.execution_limit);
         self.retained_offset = self.retained_offset.max(append.retained_offset);
-        if append.released_offset > state.get_released_offset() {
+        let stored_offset = state.log.get_stored_end().position.offset;
+        if (state.get_released_offset() + 1..=stored_offset).contains(&append.released_offset) {
             state.released = state.log.find_digest(append.released_offset).or(state.released);
         }
         Ok(())
@@ -227,7 +294,9 @@ impl Follower {
         state: &mut ReplicaState,
         environment: &mut impl Environment,
     ) -> Option<Completion> {
+        self.suspicion.iter_mut().for_each(|suspicion| suspicion.observe_opinions(now));
         let verdict = self.watch_primary(now, state, environment);
+        self.has_verdict = verdict.is_some();
         self.confirm_digests(state);
         self.advance_batch(now, state);
         state.discard_log(self.retained_offset);
@@ -236,9 +305,11 @@ impl Follower {
             return None;
         }
         // A claim of the primary may have made this learner a member.
-        let is_omitted = state.arbiter.confirmed_at > Some(self.heard_at + LEARNER_TIMEOUT);
-        let is_expired = now - self.heard_at > LEARNER_TIMEOUT && is_omitted;
-        (is_expired || (state.departure.is_some() && verdict.is_some()))
+        let timeout = match state.departure {
+            Some(Departure::Eviction) => LATE_CLAIM_TIMEOUT,
+            _ => LEARNER_TIMEOUT,
+        };
+        (state.arbiter.confirmed_at > Some(self.last_received_at + timeout))
             .then_some(Completion::Retired)
     }
 
@@ -251,21 +322,53 @@ impl Follower {
     ) -> Option<TakeoverCause> {
         let primary = state.configuration.get_primary();
         let health = environment.get_health(primary.host.agent);
+        self.has_seen_live_host |= health != PeerHealth::Failed;
+        // A primary that is heard refutes the failure detector. That lags after a partition, when the primary
+        // also sends only keepalives.
+        let keepalive_delay =
+            if self.has_seen_live_host { Duration::ZERO } else { KEEPALIVE_INTERVAL };
+        let min_silence = state.settings.lease_duration + keepalive_delay;
+        // The thread of the heartbeats can stall alone, so the backup also asks the primary. No other follower
+        // acts this early: the backup has the longest log, and all players know its address.
+        let is_overdue = state.has_spare_member() && environment.is_overdue(primary.host.agent);
+        self.is_probing = is_overdue && self.get_priority(state) == ClaimPriority::Backup;
+        let timeout = compute_takeover_timeout(state.settings.failure_timeout);
+        let suspicion = self.suspicion.as_ref().filter(|_| self.is_probing);
+        match suspicion.and_then(|it| it.find_probe_deadline(timeout)) {
+            Some(deadline) => state.timers.set_timer(Timer::Probe, deadline),
+            None => state.timers.stop_timer(Timer::Probe),
+        }
+        // A busy driver may have read its socket long before this call, so it reads once more before a verdict.
+        if state.timers.has_expired(Timer::Silence, now)
+            && !std::mem::replace(&mut self.has_extended_silence, true)
+        {
+            state.timers.set_timer(Timer::Silence, now + MIN_RETRY_DELAY);
+        }
         let verdict = if state.gone_members.contains(&primary.replica) {
             Some(TakeoverCause::PrimaryGone)
-        } else if health == PeerHealth::Failed {
+        } else if (health == PeerHealth::Failed && now - self.last_received_at >= min_silence)
+            || state.timers.has_expired(Timer::Probe, now)
+        {
             Some(TakeoverCause::HostFailed)
         } else {
             state.timers.has_expired(Timer::Silence, now).then_some(TakeoverCause::PrimarySilent)
         };
-        if verdict.is_none() && health == PeerHealth::Alive {
+        self.needs_opinions = self.is_probing || verdict.is_some() || health != PeerHealth::Alive;
+        self.is_catch_up_deferred = is_overdue
+            && !self.is_probing
+            && verdict.is_none()
+            && state.configuration.members[1..].split_last().is_some_and(|(last, others)| {
+                last.replica == state.get_id()
+                    && !others.iter().any(|it| environment.is_overdue(it.host.agent))
+            });
+        if !self.needs_opinions && !is_overdue {
             self.suspicion = None;
         } else if self.suspicion.is_none() {
             (self.suspicion, self.next_poll_at) = (Some(Suspicion::new(now)), now);
         }
         // The record may have changed without a message. An earlier read would delay the claim.
         if self.get_suspicion_time().is_some_and(|it| now - it > SLOW_TAKEOVER_TIME) {
-            state.arbiter.is_read_requested = true;
+            state.arbiter.poll_record();
         }
         verdict
     }
@@ -273,9 +376,10 @@ impl Follower {
     fn confirm_digests(&mut self, state: &mut ReplicaState) {
         let (epoch, replica, mut confirmed) = (state.get_epoch(), state.get_id(), None);
         let Some(process) = &mut state.process else { return };
-        let is_reproducible = process.preempted_step.is_none();
+        // The next record discards a process that is ahead of the log, so no release may rely on it.
+        let can_verify = process.preempted_step.is_none() && !process.is_ahead_of_log();
         process.check_entries(&state.log, |digest| {
-            if is_reproducible
+            if can_verify
                 && (digest.position.epoch, digest.entry.verifier) == (epoch, replica)
                 && digest.position.offset > self.snapshot_end_offset
             {
@@ -297,17 +401,28 @@ impl Follower {
             }
         }
         if batch.target.take_if(|it| it.entry.step <= process.get_executed_step()).is_some() {
-            batch.interval = match now - batch.started_at > MAX_BATCH_DURATION {
-                true => batch.interval / 2,
-                false => (batch.interval + MAX_BATCH_INTERVAL / 16).min(MAX_BATCH_INTERVAL),
-            };
+            batch.interval = adapt_batch_interval(batch.interval, now - batch.started_at);
+            // A process that hangs is noticed in its next batch, and only one of four members can be spared that long.
+            if state.get_members().get_seal_size() == 1 {
+                batch.interval = batch.interval.min(BATCH_INTERVAL);
+            }
         }
-        let is_due = batch.target.is_none() && now - batch.started_at >= batch.interval;
+        let is_due = batch.target.is_none()
+            && (now - batch.started_at >= batch.interval || state.is_execution_requested);
+        let is_catching_up = self.suspicion.is_some() && !self.is_catch_up_deferred;
         if let Some(released) = state.released.filter(|it| it.entry.step > self.execution_limit)
-            && (is_due || self.suspicion.is_some())
+            && (is_due || is_catching_up)
         {
             (batch.target, batch.started_at) = (Some(released), now);
             self.execution_limit = released.entry.step;
+        }
+        // The news of the last release dies with the primary. A successor adopts the longest log of the
+        // members that answer, so these steps are rarely dropped.
+        if is_catching_up
+            && state.is_member()
+            && let Some(digest) = state.log.find_last_digest(|_| true)
+        {
+            self.execution_limit = self.execution_limit.max(digest.entry.step);
         }
     }
 
@@ -325,7 +440,11 @@ impl Follower {
         // All members get the request for a stop, and the primary needs no takeover for it.
         let is_stop_due = state.end_requested_at.is_some_and(|requested_at| {
             let member_index = state.configuration.find_member_index(state.get_id()).unwrap_or(0);
-            now - requested_at.max(self.started_at) >= QUORUM_TIMEOUT * member_index as u32
+            // A claimant that cannot seal would hide from a forced stop which member has the released steps.
+            let can_seal = state.get_members().get_seal_size() == 1
+                || self.suspicion.as_ref().is_none_or(|suspicion| suspicion.has_answer(now));
+            can_seal
+                && now - requested_at.max(self.started_at) >= QUORUM_TIMEOUT * member_index as u32
         });
         let cause = (self.takeover_request.map(|(cause, _)| cause))
             .or(is_stop_due.then_some(TakeoverCause::Stop))
@@ -369,7 +488,9 @@ impl Follower {
         self.send_acknowledgement(now, state, environment);
         self.send_suffix(state, environment);
         let mut deadline = None;
-        if let Some(started_at) = self.get_suspicion_time() {
+        if let Some(started_at) = self.get_suspicion_time()
+            && (self.needs_opinions || self.next_poll_at == started_at)
+        {
             if now >= self.next_poll_at {
                 self.send_polls(now, state, environment, now - started_at);
             }
@@ -398,8 +519,11 @@ impl Follower {
         let is_slow = duration > SLOW_TAKEOVER_TIME;
         let max_delay = if is_slow { KEEPALIVE_INTERVAL } else { MAX_RETRY_DELAY / 2 };
         self.next_poll_at = now + duration.clamp(MIN_RETRY_DELAY, max_delay);
+        if let Some(suspicion) = self.suspicion.as_mut().filter(|_| self.is_probing) {
+            suspicion.record_probe(now);
+        }
         // The host of the primary answers if that replica is gone.
-        let members = &state.configuration.members[usize::from(!is_slow)..];
+        let members = &state.configuration.members[usize::from(!is_slow && !self.is_probing)..];
         for member in members.iter().filter(|member| member.replica != state.get_id()) {
             state.send_body(environment, member, self.create_poll(state, false));
         }
@@ -416,6 +540,7 @@ impl Follower {
             None if needs_offer => Body::Offer {
                 member: Box::new(state.identity.clone()),
                 sequence: state.report_count,
+                absence: Duration::ZERO,
             },
             None => return,
         };
@@ -433,6 +558,11 @@ impl Follower {
         }
         let Some(append) = self.latest_append.filter(|_| self.is_answer_due) else { return };
         self.is_answer_due = false;
+        for member in std::mem::take(&mut self.former_learners) {
+            let absence = state.absences.find_duration(member.replica).unwrap_or_default();
+            let offer = Body::Offer { member: Box::new(member), sequence: 0, absence };
+            state.send_body(environment, state.configuration.get_primary(), offer);
+        }
         state.report_count += 1;
         let report = Report {
             sequence: state.report_count,
@@ -444,6 +574,7 @@ impl Follower {
             revision: state.configuration.revision,
             is_closed: state.is_closed(),
             log: self.receiver.get_progress(state),
+            missing_file_offset: state.log.find_missing_file().map(|it| it.position.offset),
             execution: state.create_execution_report(),
             host: environment.get_host_report(),
         };

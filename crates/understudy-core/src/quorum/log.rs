@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, Step};
 use understudy_protocol::log::MAX_RECORD_BYTES;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::replication::{
     DigestEntry, Entry, EntryPosition, Fragment, MAX_FRAGMENT_BYTES,
@@ -43,11 +44,14 @@ pub(super) struct Log {
     bytes: ByteQueue,
     /// The start, and then the end of each entry. No field of a boundary decreases.
     boundaries: VecDeque<Boundary>,
+    /// The start of each received record whose file the local host is not known to have, in order.
+    missing_files: VecDeque<Boundary>,
 }
 
 impl Log {
     pub fn new(start: Boundary) -> Self {
-        Self { bytes: ByteQueue::default(), boundaries: VecDeque::from([start]) }
+        let (boundaries, missing_files) = (VecDeque::from([start]), VecDeque::new());
+        Self { bytes: ByteQueue::default(), boundaries, missing_files }
     }
 
     pub fn get_start(&self) -> Boundary {
@@ -57,6 +61,21 @@ impl Log {
     /// Returns the end of the last whole entry.
     pub fn get_end(&self) -> Boundary {
         self.boundaries[self.boundaries.len() - 1]
+    }
+
+    /// Returns the start of the first record that lacks its file. No later entry counts as stored.
+    pub fn find_missing_file(&self) -> Option<Boundary> {
+        self.missing_files.front().copied()
+    }
+
+    /// Returns the end of the last entry that counts as stored.
+    pub fn get_stored_end(&self) -> Boundary {
+        self.find_missing_file().unwrap_or(self.get_end())
+    }
+
+    /// Notes that the local host has the files of all records up to `step`.
+    pub fn record_files(&mut self, step: Step) {
+        while self.missing_files.pop_front_if(|start| start.step < step).is_some() {}
     }
 
     /// Returns the end of the received bytes.
@@ -110,8 +129,11 @@ impl Log {
             let length = u32::from_le_bytes(*length) as usize;
             let Some(encoded) = remainder.get(..length) else { return Ok(()) };
             let offset = end.position.offset + (LENGTH_BYTES + length) as u64;
-            match decode_value(encoded).ok().and_then(|it| compute_boundary(end, &it, offset)) {
+            let entry = decode_value(encoded).ok();
+            let has_file = matches!(entry, Some(Entry::FileRecord(_)));
+            match entry.and_then(|entry| compute_boundary(end, &entry, offset)) {
                 Some(boundary) if boundary.position.epoch <= max_epoch => {
+                    self.missing_files.extend(has_file.then_some(end));
                     self.boundaries.push_back(boundary)
                 }
                 _ => {
@@ -169,7 +191,7 @@ impl Log {
     pub fn find_record(&self, step: Step) -> Option<&[u8]> {
         let index = self.count_matching(|boundary| boundary.step < step);
         match (1..self.boundaries.len()).contains(&index).then(|| self.get_entry(index))? {
-            (_, Entry::Record(record)) => Some(record),
+            (_, Entry::Record(record) | Entry::FileRecord(record)) => Some(record),
             _ => unreachable!("only a record advances the step"),
         }
     }
@@ -215,15 +237,24 @@ impl Log {
         self.boundaries.truncate(self.count_boundaries(offset).max(1));
         let byte_count = self.get_end().position.offset - self.get_start().position.offset;
         self.bytes.truncate_bytes(byte_count as usize);
+        let last_step = self.get_end().step;
+        self.missing_files.retain(|start| start.step < last_step);
     }
 
     /// Forgets the entries that end at `offset` or earlier.
     pub fn discard_up_to(&mut self, offset: u64) {
+        let offset = offset.min(self.get_stored_end().position.offset);
         let start_offset = self.get_start().position.offset;
         while self.boundaries.get(1).is_some_and(|boundary| boundary.position.offset <= offset) {
             self.boundaries.pop_front();
         }
         self.bytes.discard_bytes((self.get_start().position.offset - start_offset) as usize);
+    }
+
+    pub fn prefetch_tail(&self) {
+        self.bytes.prefetch_tail();
+        let boundaries = self.boundaries.iter().rev().step_by(2).take(2);
+        boundaries.chain(self.boundaries.front()).for_each(prefetch_value);
     }
 
     pub fn trim_capacity(&mut self) {
@@ -236,7 +267,7 @@ impl Log {
 fn compute_boundary(previous: Boundary, entry: &Entry<'_>, offset: u64) -> Option<Boundary> {
     let Boundary { position: EntryPosition { epoch, .. }, step } = previous;
     let (epoch, step) = match *entry {
-        Entry::Record(_) => (epoch, step.get_next()),
+        Entry::Record(_) | Entry::FileRecord(_) => (epoch, step.get_next()),
         Entry::Start { epoch: next_epoch, .. } if next_epoch <= epoch => return None,
         Entry::Start { epoch: next_epoch, .. } => (next_epoch, step),
         Entry::Digest(digest) if digest.step > step => return None,
@@ -311,6 +342,26 @@ mod tests {
         log.discard_up_to(ends[1].position.offset + 1);
         assert_eq!([1, 2, 3].map(|it| log.find_record(Step(it))), [None, Some(&b"b"[..]), None]);
         assert_eq!(log.find_floor(ends[0].position), None);
+    }
+
+    #[test]
+    fn a_received_record_counts_as_stored_only_with_its_file() {
+        let mut source = Log::new(Boundary::default());
+        let ends = [
+            Entry::Start { epoch: Epoch(1), retraction_offset: None },
+            Entry::FileRecord(b"a"),
+            Entry::Record(b"b"),
+            Entry::FileRecord(b"c"),
+        ]
+        .map(|entry| source.append_entry(&entry));
+        let mut log = Log::new(Boundary::default());
+        log.receive_fragment(Fragment { offset: 0, bytes: get_all_bytes(&source) }, Epoch(1))
+            .unwrap();
+        assert_eq!((source.get_stored_end(), log.get_stored_end()), (ends[3], ends[0]));
+        log.record_files(Step(1));
+        assert_eq!(log.get_stored_end(), ends[2]);
+        log.truncate_after(ends[1].position.offset);
+        assert_eq!(log.find_missing_file(), None);
     }
 
     #[test]

@@ -3,6 +3,16 @@
 use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::records::{MAX_MEMBER_COUNT, Member};
 
+/// Returns the size of a commit quorum of `member_count` members. Three copies survive any two failures.
+pub fn get_commit_size(member_count: usize) -> usize {
+    member_count.min(3)
+}
+
+/// Returns the size of a seal quorum, which is the least that intersects every commit quorum.
+pub fn get_seal_size(member_count: usize) -> usize {
+    member_count - get_commit_size(member_count) + 1
+}
+
 /// The identifiers of one to four members, the primary included.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct MemberSet {
@@ -40,14 +50,12 @@ impl MemberSet {
         self.count == other.count && self.get_replicas().iter().all(|it| other.contains(*it))
     }
 
-    /// Returns the size of a commit quorum. Three copies survive any two failures.
     pub fn get_commit_size(&self) -> usize {
-        self.count.min(3)
+        get_commit_size(self.count)
     }
 
-    /// Returns the size of a seal quorum, which is the least that intersects every commit quorum.
     pub fn get_seal_size(&self) -> usize {
-        self.count - self.get_commit_size() + 1
+        get_seal_size(self.count)
     }
 
     /// Returns the greatest value that a commit quorum has reached. For the offsets 9, 7, 4 and 2 of
@@ -84,8 +92,20 @@ impl JointQuorum {
     }
 
     /// Returns whether `replica` is a member whatever the outcome.
-    pub fn is_certain_member(&self, replica: ReplicaId) -> bool {
+    fn is_certain_member(&self, replica: ReplicaId) -> bool {
         self.current.contains(replica) && self.proposed.is_none_or(|set| set.contains(replica))
+    }
+
+    /// Returns whether the change replaces the only follower, so that no follower is a member in both outcomes.
+    pub fn is_replacing_only_follower(&self) -> bool {
+        self.current.count == 2 && self.proposed.is_some_and(|set| set.count == 2)
+    }
+
+    /// Returns whether a new digest entry may name `replica`. If the primary is damaged and fails, its
+    /// verifier must be a member to deny the entry. Two members need not survive both faults.
+    pub fn is_eligible_verifier(&self, replica: ReplicaId) -> bool {
+        self.is_certain_member(replica)
+            || (self.is_replacing_only_follower() && self.current.contains(replica))
     }
 
     /// Returns whether `replica` is a member in either outcome.

@@ -2,9 +2,10 @@
 
 use understudy_protocol::backlog::BacklogLimits;
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId, Revision, Step};
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::records::{MAX_MEMBER_COUNT, Member, ReconfigurationCause};
 use understudy_protocol::replication::{
-    Body, ClockSample, Configuration, Departure, Message, RecordState, TakeoverCause,
+    Body, ClaimPriority, ClockSample, Configuration, Departure, Message, RecordState, TakeoverCause,
 };
 use understudy_protocol::time::HostTime;
 
@@ -12,9 +13,10 @@ use super::claimant::Claimant;
 use super::environment::{ArbiterOperation, ArbiterReply, Completion, Environment, Settings};
 use super::follower::Follower;
 use super::log::MalformedEntry;
-use super::primary::Primary;
+use super::primary::{DriftSteps, Primary};
 use super::snapshot::{Snapshot, SnapshotError};
 use super::state::ReplicaState;
+use super::timers::{KEEPALIVE_INTERVAL, Timer};
 
 #[derive(Debug)]
 pub(super) enum Role {
@@ -90,7 +92,7 @@ impl Node {
         let is_sealed = matches!(self.role, Role::Primary(_));
         let answer = match (&message.body, &mut self.role) {
             _ if message.receiver != state.get_id() || sender == state.get_id() => None,
-            (Body::Gone, _) => {
+            (Body::ReplicaNotFound, _) => {
                 self.record_gone(sender);
                 None
             }
@@ -129,7 +131,14 @@ impl Node {
             (body, Role::Claimant(claimant)) => {
                 claimant.handle_body(now, state, sender, body).map(|()| None)?
             }
-            (body, Role::Primary(primary)) => primary.handle_body(now, state, sender, body),
+            (body, Role::Primary(primary)) => {
+                if let Body::Offer { member, absence, .. } = body
+                    && state.configuration.find_member_index(sender).is_some()
+                {
+                    state.absences.record_report(now, member, *absence);
+                }
+                primary.handle_body(now, state, sender, body)
+            }
             (_, Role::Completed(_)) => None,
         };
         Ok(answer.map(|body| self.state.create_message(sender, body)))
@@ -191,6 +200,7 @@ impl Node {
                 state.returned_epoch = state.returned_epoch.max(previous.epoch);
             }
             state.timers = Default::default();
+            state.drop_unstored_entries();
             self.role = match &self.role {
                 _ if configuration.get_primary().replica == state.get_id() => {
                     Role::Claimant(Claimant::new(now, state))
@@ -198,10 +208,32 @@ impl Node {
                 Role::Follower(follower) => {
                     Role::Follower(Box::new(follower.enter_epoch(now, state)))
                 }
-                _ => Role::Follower(Box::new(Follower::new(now, state))),
+                role => {
+                    let mut follower = Follower::new(now, state);
+                    if let Role::Primary(primary) = role {
+                        follower.former_learners =
+                            (primary.list_voting_learners())
+                                .filter(|it| !state.absences.is_overdue(it.replica))
+                                .chain(configuration.members[1..].iter().filter(|it| {
+                                    state.absences.find_duration(it.replica).is_some()
+                                }))
+                                .cloned()
+                                .collect();
+                        // It may receive no message. Its successor then removes it before it claims again.
+                        if primary.are_all_members_silent() {
+                            let timeout = 2 * state.settings.get_silence_timeout();
+                            state.timers.set_timer(Timer::Silence, now + timeout);
+                        }
+                    }
+                    Role::Follower(Box::new(follower))
+                }
             };
         } else if let Role::Primary(primary) = &mut self.role {
             primary.record_configuration(now, state);
+        } else if let Role::Follower(follower) = &mut self.role
+            && previous.find_member_index(state.get_id()).is_none()
+        {
+            follower.reset_suspicion();
         }
         true
     }
@@ -225,11 +257,30 @@ impl Node {
         replicas.into_iter().for_each(|replica| self.record_gone(replica));
     }
 
-    /// Notes that the host, or its clock, has stood still until `now`. No earlier lease is used.
-    pub fn record_pause(&mut self, now: HostTime) {
+    /// Notes that the clock of the host has stood still until `now`. No earlier lease is used.
+    pub fn record_clock_pause(&mut self, now: HostTime) {
         match &mut self.role {
             Role::Follower(follower) => follower.reset_silence(now, &mut self.state),
-            Role::Primary(primary) => primary.record_pause(now),
+            Role::Primary(primary) => primary.void_leases(now),
+            Role::Claimant(_) | Role::Completed(_) => {}
+        }
+        self.record_delay(now);
+    }
+
+    /// Notes that this replica has not run until `now`, for so long that a follower may have taken over.
+    pub fn record_pause(&mut self, now: HostTime) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.record_pause(now);
+        }
+        self.record_delay(now);
+    }
+
+    /// Notes that messages may have waited unread until `now`. That restarts each timeout at most once, so that
+    /// a replica which is always late still detects failures.
+    fn record_delay(&mut self, now: HostTime) {
+        match &mut self.role {
+            Role::Follower(follower) => follower.record_delay(now, &mut self.state),
+            Role::Primary(primary) => primary.record_delay(now),
             Role::Claimant(_) | Role::Completed(_) => {}
         }
     }
@@ -240,10 +291,14 @@ impl Node {
             if let Role::Primary(primary) = &mut self.role {
                 primary.record_late_call(now, delay);
             }
-            if delay > self.state.settings.lease_duration {
+            // The deadline was up to a keepalive interval after the latest message to the followers.
+            if delay + KEEPALIVE_INTERVAL > self.state.settings.get_silence_timeout() {
                 self.record_pause(now);
+            } else if delay > self.state.settings.lease_duration {
+                self.record_delay(now);
             }
         }
+        self.sample_absences(now, environment);
         let state = &mut self.state;
         match &mut self.role {
             Role::Follower(follower) => {
@@ -342,6 +397,12 @@ impl Node {
         self.state.departure = departure;
     }
 
+    /// Sets [`Settings::member_count`]. A lower count removes no member.
+    pub fn set_member_count(&mut self, member_count: usize) {
+        check_member_count(member_count);
+        self.state.settings.member_count = member_count;
+    }
+
     /// Asks for the end to be recorded, or withdraws that unless its claim is sent. It is an exit if that
     /// is released, and otherwise a stop.
     pub fn set_end_request(&mut self, now: HostTime, is_requested: bool) {
@@ -359,6 +420,70 @@ impl Node {
         &self.state.identity
     }
 
+    /// Returns the parameters.
+    pub fn get_settings(&self) -> &Settings {
+        &self.state.settings
+    }
+
+    /// Returns the argument of the latest call of [`Self::set_departure`].
+    pub fn get_departure(&self) -> Option<&Departure> {
+        self.state.departure.as_ref()
+    }
+
+    /// Returns whether the arbiter has lost the record since the configuration was written.
+    pub fn is_record_lost(&self) -> bool {
+        self.state.is_record_lost()
+    }
+
+    /// Returns whether a claim of this replica is being sent or repeated, or may still be stored.
+    pub fn has_pending_claim(&self, now: HostTime) -> bool {
+        self.state.arbiter.is_write_uncertain(now)
+            || self.get_primary().is_some_and(Primary::is_claiming)
+    }
+
+    /// Returns why this replica has last claimed a new epoch.
+    pub fn get_takeover_cause(&self) -> Option<TakeoverCause> {
+        self.state.arbiter.takeover_cause
+    }
+
+    /// Returns from when only the poll keeps this follower from claiming, unless the primary answers its probe.
+    pub fn find_verdict_time(&self) -> Option<HostTime> {
+        let Role::Follower(follower) = &self.role else { return None };
+        follower.has_verdict.then_some(HostTime(0)).or(self.state.timers.get_deadline(Timer::Probe))
+    }
+
+    /// Returns whether this is a primary for which an earlier one may have released `step`.
+    pub fn is_step_binding(&self, step: Step) -> bool {
+        let binding = self.get_primary().and_then(|it| it.find_binding_digest(&self.state));
+        binding.is_some_and(|digest| digest.entry.step >= step)
+    }
+
+    /// Returns the last step that an earlier primary may have released, if this is a primary that has reproduced it.
+    pub fn find_adopted_step(&self) -> Option<Step> {
+        self.get_primary().filter(|_| self.has_process())?.find_adopted_step()
+    }
+
+    /// Returns the priority of this replica in a takeover, if it is a follower or learner.
+    pub fn get_claim_priority(&self) -> Option<ClaimPriority> {
+        let Role::Follower(follower) = &self.role else { return None };
+        Some(follower.get_priority(&self.state))
+    }
+
+    /// Returns whether this is a primary whose latest search has found no host for a learner.
+    pub fn lacks_learner_host(&self) -> bool {
+        self.get_primary().is_some_and(Primary::lacks_learner_host)
+    }
+
+    /// Returns whether this is a primary whose own delays are a reason to hand over.
+    pub fn is_slow(&self, now: HostTime) -> bool {
+        self.get_primary().is_some_and(|primary| primary.is_slow(now))
+    }
+
+    /// Returns where the results of followers have differed from those of this primary.
+    pub fn get_drift_steps(&self) -> DriftSteps {
+        self.get_primary().map(Primary::get_drift_steps).unwrap_or_default()
+    }
+
     /// Returns the latest known configuration.
     pub fn get_configuration(&self) -> &Configuration {
         &self.state.configuration
@@ -372,7 +497,7 @@ impl Node {
     pub fn get_activity(&self) -> Activity {
         match &self.role {
             Role::Primary(primary) if primary.is_ending() => Activity::Ending,
-            Role::Primary(primary) if primary.is_settled(&self.state) => Activity::Settled,
+            Role::Primary(primary) if primary.has_all_copies(&self.state) => Activity::Settled,
             Role::Primary(primary) if primary.is_protected() => Activity::Repairing,
             Role::Primary(_) => Activity::Unprotected,
             Role::Claimant(_) => Activity::Sealing,
@@ -398,6 +523,11 @@ impl Node {
         self.get_primary()?.get_backup()
     }
 
+    /// Returns when `replica` last answered, if this is the primary and still sends it the log.
+    pub fn find_last_received_at(&self, replica: ReplicaId) -> Option<HostTime> {
+        self.get_primary()?.find_last_received_at(replica)
+    }
+
     /// Returns the latest clock sample of the primary with its arrival time, if this is a follower.
     pub fn get_primary_clock(&self) -> Option<(HostTime, ClockSample)> {
         if let Role::Follower(follower) = &self.role { follower.get_primary_clock() } else { None }
@@ -416,6 +546,18 @@ impl Node {
     /// Returns the step of the last record in the local log.
     pub fn get_last_step(&self) -> Step {
         self.state.log.get_end().step
+    }
+
+    /// Starts to load what a message or an update reads beyond this value.
+    pub fn prefetch_state(&self) {
+        self.state.log.prefetch_tail();
+        prefetch_value(&self.state.configuration.members[..]);
+        self.state.process.iter().for_each(|process| process.prefetch_history());
+        match &self.role {
+            Role::Follower(follower) => prefetch_value(&**follower),
+            Role::Primary(primary) => primary.prefetch_state(),
+            Role::Claimant(_) | Role::Completed(_) => {}
+        }
     }
 
     /// Releases the capacity that a burst has left in the queues.
@@ -446,12 +588,15 @@ pub enum Activity {
     Ending,
 }
 
+fn check_member_count(member_count: usize) {
+    assert!((2..=MAX_MEMBER_COUNT).contains(&member_count), "member_count is {member_count}");
+}
+
 fn create_state(
     identity: Member,
     settings: Settings,
     configuration: Configuration,
 ) -> ReplicaState {
-    let member_count = settings.member_count;
-    assert!((2..=MAX_MEMBER_COUNT).contains(&member_count), "member_count is {member_count}");
+    check_member_count(settings.member_count);
     ReplicaState::new(identity, settings, configuration)
 }

@@ -1,9 +1,11 @@
 //! The results of the local match process, and their comparison with the digest entries of the log.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::{OutputDigest, Step};
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::replication::{
     DigestEntry, Entry, ProcessReport, ProgramState, ScanPosition,
@@ -14,6 +16,9 @@ use super::log::{Log, LoggedDigest};
 /// The number of memory digests that are kept for comparison. The oldest is dropped.
 const MEMORY_DIGEST_COUNT: usize = 8;
 
+/// The number of steps with output that are remembered: the held ticks, and some released ones.
+const OUTPUT_STEP_COUNT: usize = 16;
+
 /// What replication needs to know of a finished step.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StepResult {
@@ -21,6 +26,9 @@ pub struct StepResult {
     pub digest: OutputDigest,
     /// Whether players wait for the release of this step.
     pub has_output: bool,
+    /// Whether the process has written no output, so that another one announces this step only with a later one.
+    /// A join is output for players all the same.
+    pub is_silent: bool,
     /// Whether a thread was preempted at a point that no other process can reproduce.
     pub was_preempted: bool,
     /// The state of the program after the step.
@@ -59,10 +67,27 @@ impl Default for History {
 }
 
 impl History {
+    pub fn get_scan_position(&self) -> ScanPosition {
+        self.memory_digests.back().map(|digest| digest.position).unwrap_or_default()
+    }
+
+    /// Returns where a whole pass over the memory ends if it begins now.
+    pub fn get_pass_end(&self) -> ScanPosition {
+        let position = self.get_scan_position();
+        ScanPosition { pass_count: position.pass_count.saturating_add(1), ..position }
+    }
+
     /// Returns the latest step, or `None` if the history is malformed.
     pub fn find_last_step(&self) -> Option<Step> {
         self.first_step.0.checked_add((self.digests.len() as u64).checked_sub(1)?).map(Step)
     }
+}
+
+/// A record that a process has been given, and that a takeover has dropped from the log.
+#[derive(Debug)]
+pub(super) struct DroppedRecord {
+    pub bytes: Vec<u8>,
+    pub has_file: bool,
 }
 
 #[derive(Debug, Default)]
@@ -70,9 +95,13 @@ pub(super) struct Process {
     pub history: History,
     /// The latest step that the process has been given.
     pub submitted_step: Step,
+    /// The records of the steps after the end of the log, up to `submitted_step`. The bound on the log applies.
+    pub dropped_records: VecDeque<DroppedRecord>,
     pub preempted_step: Option<Step>,
     /// Present until a copy is certified: where the first whole scan of its memory ends.
     pub certification_position: Option<ScanPosition>,
+    /// The latest steps that had output. A process reports such a step at once, and others possibly later.
+    output_steps: VecDeque<Step>,
     /// The end of the last entry that has been compared with `history`.
     checked_offset: u64,
     reproduced_offset: u64,
@@ -81,12 +110,10 @@ pub(super) struct Process {
 impl Process {
     /// Creates the uncertified copy of a process with `history`.
     pub fn from_history(history: History) -> Self {
-        let position = history.memory_digests.back().map(|it| it.position).unwrap_or_default();
-        let pass_count = position.pass_count.saturating_add(1);
         Self {
             submitted_step: history.find_last_step().expect("the snapshot has been validated"),
+            certification_position: Some(history.get_pass_end()),
             history,
-            certification_position: Some(ScanPosition { pass_count, ..position }),
             ..Self::default()
         }
     }
@@ -97,6 +124,34 @@ impl Process {
 
     pub fn is_idle(&self) -> bool {
         self.submitted_step == self.get_executed_step()
+    }
+
+    pub fn is_ahead_of_log(&self) -> bool {
+        !self.dropped_records.is_empty()
+    }
+
+    /// Keeps the records after `offset` that it has been given, which `log` is about to drop.
+    pub fn keep_dropped_records(&mut self, log: &Log, offset: u64) {
+        let entries = log.iterate_entries(offset);
+        let entries = entries.take_while(|(end, _)| end.step <= self.submitted_step);
+        let records = entries.filter_map(|(_, entry)| match entry {
+            Entry::Record(bytes) => Some(DroppedRecord { bytes: bytes.into(), has_file: false }),
+            Entry::FileRecord(bytes) => Some(DroppedRecord { bytes: bytes.into(), has_file: true }),
+            _ => None,
+        });
+        self.dropped_records = records.chain(self.dropped_records.drain(..)).collect();
+    }
+
+    /// Forgets the dropped records that `log` has again. Returns false if it has another record for one of their steps.
+    pub fn match_dropped_records(&mut self, log: &Log) -> bool {
+        while let Some(dropped) = self.dropped_records.front() {
+            let step = Step(self.submitted_step.0 + 1 - self.dropped_records.len() as u64);
+            match log.find_record(step) {
+                Some(record) if record == dropped.bytes => self.dropped_records.pop_front(),
+                record => return record.is_none(),
+            };
+        }
+        true
     }
 
     pub fn get_latest_digest(&self) -> OutputDigest {
@@ -112,12 +167,23 @@ impl Process {
         self.find_digest(entry.step) == Some(entry.digest)
     }
 
+    /// Returns whether a step in `steps` is known to have had output.
+    pub fn has_output_in(&self, steps: RangeInclusive<Step>) -> bool {
+        self.output_steps.iter().any(|step| steps.contains(step))
+    }
+
     /// Records the `result` of the oldest running step.
     pub fn record_result(&mut self, result: &StepResult) {
         assert!(!self.is_idle(), "the process has reported a step that it was not given");
         self.history.digests.push_back(result.digest);
         self.history.program_state = result.program_state;
         let step = self.get_executed_step();
+        if result.has_output && !result.is_silent {
+            if self.output_steps.len() >= OUTPUT_STEP_COUNT {
+                self.output_steps.pop_front();
+            }
+            self.output_steps.push_back(step);
+        }
         if result.was_preempted {
             self.preempted_step.get_or_insert(step);
         }
@@ -159,6 +225,12 @@ impl Process {
         }
     }
 
+    pub fn prefetch_history(&self) {
+        self.history.digests.back().into_iter().for_each(prefetch_value);
+        self.history.memory_digests.back().into_iter().for_each(prefetch_value);
+        self.output_steps.back().into_iter().for_each(prefetch_value);
+    }
+
     pub fn trim_capacity(&mut self) {
         trim_queue(&mut self.history.digests);
     }
@@ -173,6 +245,7 @@ impl Process {
             reproduced_offset: self.reproduced_offset,
             memory_digest: self.history.memory_digests.back().map(|it| (it.step, it.digest)),
             certification_position: self.certification_position,
+            is_ahead_of_log: self.is_ahead_of_log(),
         }
     }
 }

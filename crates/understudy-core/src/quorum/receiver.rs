@@ -76,21 +76,29 @@ impl LogReceiver {
         let Self::Matched { staged_log, announced_offset, early_fragments } = self else {
             return Ok(());
         };
-        let (Fragment { offset, bytes }, log) =
-            (fragment, staged_log.as_deref_mut().unwrap_or(&mut state.log));
+        let Fragment { offset, bytes } = fragment;
+        let mut received_offset = staged_log.as_deref().unwrap_or(&state.log).get_received_offset();
         *announced_offset = offset.saturating_add(bytes.len() as u64).max(*announced_offset);
-        if offset > log.get_received_offset() {
+        if offset > received_offset {
             if !bytes.is_empty() && early_fragments.len() < MAX_EARLY_FRAGMENT_COUNT {
                 early_fragments.insert(offset, bytes.to_vec());
             }
             return Ok(());
         }
-        log.receive_fragment(fragment, max_epoch)?;
+        let mut append_fragment = |fragment: Fragment<'_>| match staged_log {
+            Some(log) => {
+                log.receive_fragment(fragment, max_epoch).map(|()| log.get_received_offset())
+            }
+            None => state
+                .receive_fragment(fragment, max_epoch)
+                .map(|()| state.log.get_received_offset()),
+        };
+        received_offset = append_fragment(fragment)?;
         while let Some(entry) =
-            early_fragments.first_entry().filter(|it| *it.key() <= log.get_received_offset())
+            early_fragments.first_entry().filter(|it| *it.key() <= received_offset)
         {
             let (offset, bytes) = entry.remove_entry();
-            log.receive_fragment(Fragment { offset, bytes: &bytes }, max_epoch)?;
+            received_offset = append_fragment(Fragment { offset, bytes: &bytes })?;
         }
         let Some(staged) =
             staged_log.take_if(|it| it.get_end().position > state.log.get_end().position)
@@ -100,7 +108,7 @@ impl LogReceiver {
         let offset = staged.get_start().position.offset;
         state.truncate_log(offset);
         let bytes = staged.get_bytes(offset, staged.get_received_offset());
-        state.log.receive_fragment(Fragment { offset, bytes }, max_epoch)
+        state.receive_fragment(Fragment { offset, bytes }, max_epoch)
     }
 
     pub fn get_progress(&self, state: &ReplicaState) -> LogProgress {

@@ -12,6 +12,8 @@ use super::log::{Log, LoggedDigest};
 pub(super) struct PendingDigest {
     pub digest: LoggedDigest,
     pub appended_at: HostTime,
+    /// Since when it has waited only for the computation of its verifier.
+    pub delivered_at: Option<HostTime>,
 }
 
 /// The digest entries of the local primary after the latest released one. The primary appends no record
@@ -21,7 +23,18 @@ pub(super) struct PendingDigests(VecDeque<PendingDigest>);
 
 impl PendingDigests {
     pub fn push_digest(&mut self, now: HostTime, digest: LoggedDigest) {
-        self.0.push_back(PendingDigest { digest, appended_at: now });
+        self.0.push_back(PendingDigest { digest, appended_at: now, delivered_at: None });
+    }
+
+    /// Notes the entries that have reached their verifier and a commit quorum.
+    pub fn record_deliveries(
+        &mut self,
+        now: HostTime,
+        is_delivered: impl Fn(&LoggedDigest) -> bool,
+    ) {
+        for pending in self.0.iter_mut().filter(|it| it.delivered_at.is_none()) {
+            pending.delivered_at = is_delivered(&pending.digest).then_some(now);
+        }
     }
 
     pub fn get_oldest(&self) -> Option<&PendingDigest> {
@@ -48,13 +61,15 @@ impl PendingDigests {
             .map(|pending| pending.appended_at)
     }
 
-    /// Returns the oldest entry whose step no confirmed entry covers.
+    /// Returns the oldest entry whose step is covered neither by `released_step` of this epoch nor by a
+    /// confirmed entry.
     pub fn find_unverified(
         &self,
+        released_step: Option<Step>,
         is_confirmed: impl Fn(&LoggedDigest) -> bool,
     ) -> Option<&PendingDigest> {
         let confirmed = self.0.iter().rfind(|pending| is_confirmed(&pending.digest));
-        let verified_step: Option<Step> = confirmed.map(|pending| pending.digest.entry.step);
+        let verified_step = confirmed.map(|pending| pending.digest.entry.step).max(released_step);
         self.0.iter().find(|pending| Some(pending.digest.entry.step) > verified_step)
     }
 }
@@ -101,7 +116,11 @@ mod tests {
         let mut pending = PendingDigests::default();
         digests.iter().for_each(|digest| pending.push_digest(HostTime(0), *digest));
         let is_confirmed = |digest: &LoggedDigest| digest.entry.verifier == ReplicaId(2);
-        assert_eq!(pending.find_unverified(is_confirmed).map(|it| it.digest), Some(digests[2]));
+        assert!(pending.find_unverified(Some(digests[2].entry.step), is_confirmed).is_none());
+        assert_eq!(
+            pending.find_unverified(None, is_confirmed).map(|it| it.digest),
+            Some(digests[2])
+        );
         assert_eq!(pending.release_digests(digests[1].position.offset - 1, is_confirmed), None);
         let end_offset = log.get_received_offset();
         assert_eq!(pending.release_digests(end_offset, is_confirmed), Some(digests[1]));

@@ -11,13 +11,17 @@ use super::state::ReplicaState;
 /// No real offset or step reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 
+/// The bound on the log that a snapshot carries for lagging followers. If the copy takes over, one that
+/// lacks earlier entries cannot catch up, and so cannot vote. It is about 6 s of 2,000 inputs a second.
+const MAX_RETAINED_BYTES: u64 = 512 << 10;
+
 /// The state of a primary between two steps.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Snapshot {
     pub(super) configuration: Configuration,
     history: History,
     log_start: Boundary,
-    /// The entries from the latest released digest entry on.
+    /// The entries from the latest released digest entry on, and those that a follower may lack.
     #[serde(with = "serde_bytes")]
     log_bytes: Vec<u8>,
     released_offset: u64,
@@ -56,8 +60,14 @@ impl Snapshot {
     /// Returns the state of a primary with an idle `process`.
     pub(super) fn new(state: &ReplicaState, process: &Process) -> Self {
         assert!(process.is_idle(), "a snapshot is taken between two steps");
-        let log_start = state.log.find_boundary(state.find_needed_offset());
         let end_offset = state.log.get_received_offset();
+        // Nothing of a new match is released, so a successor may have no more than the earliest copy of it.
+        let log_start = match state.configuration.members.len() {
+            1 => state.log.get_start(),
+            _ => state.log.find_boundary(
+                state.find_needed_offset().min(end_offset.saturating_sub(MAX_RETAINED_BYTES)),
+            ),
+        };
         Self {
             configuration: state.configuration.clone(),
             history: process.history.clone(),
@@ -65,6 +75,11 @@ impl Snapshot {
             log_bytes: state.log.get_bytes(log_start.position.offset, end_offset).to_vec(),
             released_offset: state.get_released_offset(),
         }
+    }
+
+    /// Returns the step that the process has run, unless the snapshot is malformed.
+    pub fn find_step(&self) -> Option<Step> {
+        self.history.find_last_step()
     }
 
     pub(super) fn get_start_offset(&self) -> u64 {
@@ -109,9 +124,13 @@ impl Snapshot {
         }
         if !keeps_log {
             let offset = self.released_offset.max(state.get_released_offset());
-            state.released = log.find_digest(offset);
+            log.record_files(step);
+            state.released =
+                log.find_digest(offset).filter(|_| offset <= log.get_stored_end().position.offset);
             state.log = log;
         }
+        // The transfer has delivered the files of the steps that the process has run.
+        state.log.record_files(step);
         state.process = Some(Process::from_history(self.history));
         state.snapshot_count += 1;
         Ok(())

@@ -2,19 +2,20 @@
 
 use smallvec::SmallVec;
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
-use understudy_protocol::records::Member;
+use understudy_protocol::records::{MAX_MEMBER_COUNT, Member};
 use understudy_protocol::replication::{
-    Attestations, Body, Configuration, Departure, ExecutionReport, Message, ProgramState,
-    RecordState, SealReply, TakeoverCause,
+    Attestations, Body, Configuration, Departure, Entry, ExecutionReport, Fragment, Message,
+    ProgramState, RecordState, SealReply, TakeoverCause,
 };
 use understudy_protocol::time::HostTime;
 
+use super::absence::Absences;
 use super::arbiter::ArbiterClient;
 use super::environment::{Claim, End, Environment, Settings};
 use super::lease::Grants;
-use super::log::{Log, LoggedDigest};
+use super::log::{Log, LoggedDigest, MalformedEntry};
 use super::members::MemberSet;
-use super::process::Process;
+use super::process::{DroppedRecord, Process};
 use super::timers::{FORCED_STOP_TIMEOUT, TimerTable};
 
 #[derive(Debug)]
@@ -24,13 +25,17 @@ pub(super) struct ReplicaState {
     /// The latest known configuration. Messages of other epochs have no effect.
     pub configuration: Configuration,
     pub log: Log,
-    /// Every record that the process has been given is in `log`, or was before it was discarded.
+    /// Every record that the process has been given is in `log`, was before it was discarded, or follows its end.
     pub process: Option<Process>,
     pub snapshot_count: u32,
     /// The latest digest entry that is known to be released. `log` retains it.
     pub released: Option<LoggedDigest>,
     /// The latest released step that the local process has reproduced.
     pub released_step: Step,
+    /// The step of a released exit that an earlier local process has reproduced.
+    former_exit_step: Option<Step>,
+    /// The step up to which the process runs the log after the end of the match.
+    pub final_step: Step,
     /// The digest entries that this replica has confirmed or released. A snapshot does not reset them.
     pub attestations: Attestations,
 
@@ -43,9 +48,12 @@ pub(super) struct ReplicaState {
     pub report_count: u64,
     /// The members that are known not to exist.
     pub gone_members: SmallVec<[ReplicaId; 4]>,
+    pub absences: Absences,
     pub departure: Option<Departure>,
     /// Since when the driver has asked for the end of the match.
     pub end_requested_at: Option<HostTime>,
+    /// Whether the driver waits for the released steps, so that a lazy follower runs them at once.
+    pub is_execution_requested: bool,
     pub arbiter: ArbiterClient,
     pub timers: TimerTable,
     pub random: fastrand::Rng,
@@ -62,6 +70,8 @@ impl ReplicaState {
             snapshot_count: 0,
             released: None,
             released_step: Step(0),
+            former_exit_step: None,
+            final_step: Step(0),
             attestations: Attestations::default(),
 
             grants: Grants::default(),
@@ -69,8 +79,10 @@ impl ReplicaState {
             closed_epoch: Epoch(0),
             report_count: 0,
             gone_members: SmallVec::new(),
+            absences: Absences::default(),
             departure: None,
             end_requested_at: None,
+            is_execution_requested: false,
             arbiter: ArbiterClient::default(),
             timers: TimerTable::default(),
             random: fastrand::Rng::with_seed(settings.random_seed),
@@ -91,6 +103,11 @@ impl ReplicaState {
 
     pub fn is_member(&self) -> bool {
         self.configuration.find_member_index(self.get_id()).is_some()
+    }
+
+    /// Returns whether the match plays on without any one member, so that a false verdict costs only the takeover.
+    pub fn has_spare_member(&self) -> bool {
+        self.configuration.members.len() == MAX_MEMBER_COUNT
     }
 
     pub fn is_stored(&self) -> bool {
@@ -128,10 +145,14 @@ impl ReplicaState {
 
     /// Returns the step in which the program has ended, if that is released and reproduced locally.
     pub fn find_released_exit(&self) -> Option<Step> {
-        let process = self.process.as_ref()?;
+        let Some(process) = &self.process else { return self.former_exit_step };
         let step = process.get_executed_step();
         (process.history.program_state != ProgramState::Running && self.released_step >= step)
             .then_some(step)
+    }
+
+    pub fn discard_process(&mut self) {
+        (self.former_exit_step, self.process) = (self.find_released_exit(), None);
     }
 
     pub fn attest_digest(&mut self, digest: &LoggedDigest) {
@@ -139,13 +160,42 @@ impl ReplicaState {
         self.attestations.record_position(digest.position);
     }
 
-    /// Drops the entries after `offset`, and a process that has been given one of them.
+    /// Drops the entries after `offset`. A process that has been given one of them stays until the log has another
+    /// record for that step: only a primary that can continue appends one, and until then this process may be the last.
     pub fn truncate_log(&mut self, offset: u64) {
         assert!(offset >= self.get_released_offset(), "a released entry is in every later log");
+        if let Some(process) = &mut self.process {
+            process.keep_dropped_records(&self.log, offset);
+            process.reset_checks();
+        }
         self.log.truncate_after(offset);
-        let last_step = self.log.get_end().step;
-        self.process.take_if(|process| process.submitted_step > last_step);
-        self.process.iter_mut().for_each(Process::reset_checks);
+    }
+
+    /// Appends `fragment` to the log, and discards a process that has been given another record for one of its steps.
+    pub fn receive_fragment(
+        &mut self,
+        fragment: Fragment<'_>,
+        max_epoch: Epoch,
+    ) -> Result<(), MalformedEntry> {
+        let result = self.log.receive_fragment(fragment, max_epoch);
+        self.process.take_if(|process| !process.match_dropped_records(&self.log));
+        result
+    }
+
+    /// Appends the dropped records of the process again. Nobody has released them, so a primary is free to choose them.
+    pub fn restore_dropped_records(&mut self) {
+        let Some(process) = &mut self.process else { return };
+        for DroppedRecord { bytes, has_file } in std::mem::take(&mut process.dropped_records) {
+            let create_entry = if has_file { Entry::FileRecord } else { Entry::Record };
+            self.log.append_entry(&create_entry(&bytes));
+        }
+    }
+
+    /// Drops the entries that do not count as stored. This replica has neither reported nor run them.
+    pub fn drop_unstored_entries(&mut self) {
+        if let Some(start) = self.log.find_missing_file() {
+            self.truncate_log(start.position.offset);
+        }
     }
 
     /// Returns the offset after which the log is needed locally: for the process, and for the search of
@@ -190,12 +240,16 @@ impl ReplicaState {
     }
 
     /// Returns the claim of the next epoch. It keeps the members, and their order behind this one.
-    pub fn create_takeover_claim(&self, cause: TakeoverCause) -> Claim {
+    pub fn create_takeover_claim(&mut self, cause: TakeoverCause) -> Claim {
+        self.arbiter.takeover_cause = Some(cause);
         let mut configuration = self.configuration.clone();
         let index = configuration.find_member_index(self.get_id()).expect("only a member claims");
-        // The former primary goes last, since routes name only the first three members.
-        configuration.members[1..=index].rotate_right(1);
-        configuration.members.rotate_left(1);
+        configuration.members[..=index].rotate_right(1);
+        // A failed primary goes last, since routes name only the first three members. One that departs
+        // stays second, where its successor will be.
+        if cause != TakeoverCause::Departure {
+            configuration.members[1..].rotate_left(1);
+        }
         (configuration.epoch, configuration.cause) = (self.get_epoch().get_next(), cause.into());
         Claim { configuration, end: None }
     }

@@ -1,12 +1,14 @@
 //! When a follower claims. This is policy: any member may claim at any time without harm to safety.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use understudy_protocol::replication::ClaimPriority;
 use understudy_protocol::time::HostTime;
 
 use super::timers::{POLL_TIMEOUT, SILENCE_TIMEOUT};
+use crate::detector::OVERDUE_GRACE;
 
 /// The latest answer of another follower.
 #[derive(Debug, Clone, Copy)]
@@ -15,7 +17,23 @@ pub(super) struct Opinion {
     pub member_index: usize,
     /// Present if it suspects the primary.
     pub priority: Option<ClaimPriority>,
-    pub received_at: HostTime,
+    /// The time of the first update after its arrival. A busy driver makes that call much later.
+    pub observed_at: Option<HostTime>,
+}
+
+impl Opinion {
+    fn is_valid(&self, now: HostTime) -> bool {
+        self.observed_at.is_none_or(|observed_at| now - observed_at < POLL_TIMEOUT)
+    }
+}
+
+/// The polls that the backup sends to a primary whose host is overdue.
+#[derive(Debug, Clone, Copy)]
+enum Probe {
+    /// None is outstanding. The latest answer arrived at this time.
+    Answered(HostTime),
+    /// The first since the answer at `answered_at` has been outstanding since `sent_at`.
+    Pending { answered_at: HostTime, sent_at: HostTime },
 }
 
 /// The opinions on a primary that the local follower suspects.
@@ -23,6 +41,7 @@ pub(super) struct Opinion {
 pub(super) struct Suspicion {
     started_at: HostTime,
     opinions: SmallVec<[Opinion; 2]>,
+    probe: Probe,
 }
 
 /// The local follower, which has declared its primary failed.
@@ -38,11 +57,33 @@ pub(super) struct Candidate {
 
 impl Suspicion {
     pub fn new(now: HostTime) -> Self {
-        Self { started_at: now, opinions: SmallVec::new() }
+        Self { started_at: now, opinions: SmallVec::new(), probe: Probe::Answered(HostTime(0)) }
     }
 
     pub fn get_start_time(&self) -> HostTime {
         self.started_at
+    }
+
+    /// Returns whether another follower has just answered, whatever its opinion is.
+    pub fn has_answer(&self, now: HostTime) -> bool {
+        self.opinions.iter().any(|opinion| opinion.is_valid(now))
+    }
+
+    pub fn record_probe(&mut self, now: HostTime) {
+        if let Probe::Answered(answered_at) = self.probe {
+            self.probe = Probe::Pending { answered_at, sent_at: now };
+        }
+    }
+
+    /// Notes an answer of the primary, or an append.
+    pub fn record_answer(&mut self, now: HostTime) {
+        self.probe = Probe::Answered(now);
+    }
+
+    /// Returns when the primary has ignored a probe for `OVERDUE_GRACE`, and has not answered for `timeout`.
+    pub fn find_probe_deadline(&self, timeout: Duration) -> Option<HostTime> {
+        let Probe::Pending { answered_at, sent_at } = self.probe else { return None };
+        Some((sent_at + OVERDUE_GRACE).max(answered_at + timeout))
     }
 
     pub fn record_opinion(&mut self, opinion: Opinion) {
@@ -50,10 +91,15 @@ impl Suspicion {
         self.opinions.push(opinion);
     }
 
+    /// Starts the validity of the opinions that have arrived since the previous update.
+    pub fn observe_opinions(&mut self, now: HostTime) {
+        self.opinions.iter_mut().for_each(|opinion| _ = opinion.observed_at.get_or_insert(now));
+    }
+
     /// Returns whether `candidate` claims now. It needs the agreement of a second follower, unless it
     /// can seal alone and none answers. It leaves each better follower `SILENCE_TIMEOUT` for a claim.
     pub fn should_claim(&self, now: HostTime, candidate: Candidate) -> bool {
-        let opinions = self.opinions.iter().filter(|it| now - it.received_at < POLL_TIMEOUT);
+        let opinions = self.opinions.iter().filter(|it| it.is_valid(now));
         let duration = now - self.started_at;
         if opinions.clone().all(|opinion| opinion.priority.is_none()) {
             return candidate.can_seal_alone
@@ -69,8 +115,6 @@ impl Suspicion {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use ClaimPriority::{Backup, Lazy, Outvoted};
 
     use super::*;
@@ -91,11 +135,15 @@ mod tests {
                 Candidate { member_index: 2, priority: Lazy, can_seal_alone, has_live_peer: true };
             let mut suspicion = Suspicion::new(HostTime(0));
             let delay = (0..1_000).map(Duration::from_millis).find(|delay| {
-                let received_at = HostTime(0) + *delay;
+                let now = HostTime(0) + *delay;
                 for (member_index, &priority) in [1, 3].into_iter().zip(priorities) {
-                    suspicion.record_opinion(Opinion { member_index, priority, received_at });
+                    suspicion.record_opinion(Opinion {
+                        member_index,
+                        priority,
+                        observed_at: Some(now),
+                    });
                 }
-                suspicion.should_claim(received_at, candidate)
+                suspicion.should_claim(now, candidate)
             });
             assert_eq!(delay, expected_delay, "{priorities:?}");
         }

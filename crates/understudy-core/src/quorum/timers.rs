@@ -15,9 +15,15 @@ pub(super) const MIN_RETRY_DELAY: Duration = from_milliseconds(2);
 pub(super) const MAX_RETRY_DELAY: Duration = from_milliseconds(20);
 /// A replica on a live host has failed if it is silent, or its process is blocked, for this long.
 pub(super) const SILENCE_TIMEOUT: Duration = from_milliseconds(300);
+/// A longer failure timeout extends that silence up to this time, which leaves over half of the 3 s for a takeover.
+pub(super) const MAX_SILENCE_TIMEOUT: Duration = from_milliseconds(1_200);
 /// The time beyond a round trip for which a follower must owe an answer, before the primary believes that
 /// its host has failed.
 pub(super) const FAILURE_CONFIRMATION_TIMEOUT: Duration = from_milliseconds(10);
+/// The time from a verdict to the first output of the successor, which a lease can last without delaying that much.
+pub(super) const MIN_TAKEOVER_TIME: Duration = from_milliseconds(10);
+/// The longest lease that one late answer leads to. A takeover just after it waits for that lease.
+pub(super) const MAX_BURST_LEASE_DURATION: Duration = from_milliseconds(150);
 /// The longest lease, which a link with a round trip of a third of it needs.
 pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
 
@@ -25,9 +31,12 @@ pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
 pub(super) const MAX_DIGEST_DELAY: Duration = from_milliseconds(40);
 /// The time beyond a round trip after which a further verifier is named.
 pub(super) const VERIFICATION_TIMEOUT: Duration = from_milliseconds(2);
-/// The longest interval between the batches of a lazy follower, and the time that one should take.
-pub(super) const MAX_BATCH_INTERVAL: Duration = from_milliseconds(100);
+/// The usual interval between the batches of a lazy follower, and the time that one should take at most.
+pub(super) const BATCH_INTERVAL: Duration = from_milliseconds(100);
 pub(super) const MAX_BATCH_DURATION: Duration = from_milliseconds(8);
+/// A batch that takes at most this long is mostly the cost of a wake-up, so the interval grows up to the bound.
+pub(super) const LIGHT_BATCH_DURATION: Duration = from_milliseconds(1);
+pub(super) const MAX_BATCH_INTERVAL: Duration = from_milliseconds(400);
 
 /// All followers run a step on which the primary has spent this long.
 pub(super) const LATE_STEP_TIMEOUT: Duration = from_milliseconds(25);
@@ -40,8 +49,12 @@ pub(super) const OFFER_TIMEOUT: Duration = from_milliseconds(700);
 pub(super) const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The least time before a silent member is removed, if a quorum remains. Jitter adds as much again.
 pub(super) const MIN_REMOVAL_DELAY: Duration = Duration::from_secs(3);
+/// The least silence of a removed member before a copy replaces it, unless players wait.
+pub(super) const MIN_COPY_DELAY: Duration = from_milliseconds(500);
 /// A primary that has had no commit quorum for this long hands over.
 pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
+/// Players wait this long for a follower that runs old steps. With the takeover it is within promise P5.
+pub(super) const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// A primary hands over for slowness only in an epoch that has lasted this long.
 pub(super) const MIN_SLOW_EPOCH_DURATION: Duration = Duration::from_secs(2);
 
@@ -51,6 +64,7 @@ pub(super) const MIN_URGENT_REPAIR_DELAY: Duration = from_milliseconds(50);
 pub(super) const MAX_URGENT_REPAIR_DELAY: Duration = Duration::from_secs(2);
 pub(super) const MIN_BACKGROUND_REPAIR_DELAY: Duration = from_milliseconds(500);
 pub(super) const MAX_BACKGROUND_REPAIR_DELAY: Duration = Duration::from_secs(8);
+pub(super) const MIN_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(2);
 pub(super) const MAX_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(300);
 
 /// The validity of the answer to a poll, and the time after which its absence counts.
@@ -68,6 +82,12 @@ pub(super) const MAX_ARBITER_DELAY: Duration = from_milliseconds(500);
 
 const _: () = {
     assert!(2 * KEEPALIVE_INTERVAL.as_millis() < SILENCE_TIMEOUT.as_millis());
+    // A deferred follower hears its primary this often, and reports the step of a batch an append later.
+    let deferral_milliseconds = KEEPALIVE_INTERVAL.as_millis() + MAX_DIGEST_DELAY.as_millis();
+    assert!(2 * deferral_milliseconds < SILENCE_TIMEOUT.as_millis());
+    assert!(
+        MAX_BATCH_INTERVAL.as_millis() + 3 * deferral_milliseconds < QUORUM_TIMEOUT.as_millis()
+    );
     assert!(2 * MAX_RETRY_DELAY.as_millis() <= POLL_TIMEOUT.as_millis());
     assert!(2 * SILENCE_TIMEOUT.as_millis() < QUORUM_TIMEOUT.as_millis());
     assert!(2 * SILENCE_TIMEOUT.as_millis() < OFFER_TIMEOUT.as_millis());
@@ -81,6 +101,20 @@ pub(super) fn compute_retry_delay(response_time: Duration, attempt_count: u32) -
     (delay * (1 << attempt_count.min(4))).min(delay.max(MAX_RETRY_DELAY))
 }
 
+/// Returns the interval before the next batch, after one of `interval` that has taken `duration`. A wait for a
+/// core lengthens many batches, so one light batch outweighs six others.
+pub(super) fn adapt_batch_interval(interval: Duration, duration: Duration) -> Duration {
+    if duration > MAX_BATCH_DURATION {
+        interval / 2
+    } else if interval < BATCH_INTERVAL {
+        (interval + BATCH_INTERVAL / 16).min(BATCH_INTERVAL)
+    } else if duration <= LIGHT_BATCH_DURATION {
+        (interval + interval / 2).min(MAX_BATCH_INTERVAL)
+    } else {
+        (interval - interval / 16).max(BATCH_INTERVAL)
+    }
+}
+
 /// A reason to wake a replica.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Timer {
@@ -92,12 +126,16 @@ pub(super) enum Timer {
     Digest,
     /// The verifier of a digest entry is late.
     Verification,
+    /// The deferred follower needs the log.
+    Deferral,
     /// The running step is late.
     LateStep,
     /// The leases of earlier primaries have expired.
     LeaseWait,
     /// A claimant stops waiting for further members.
     SealGrace,
+    /// The primary on an overdue host has had its time to answer.
+    Probe,
     /// The primary has been silent for too long.
     Silence,
 }
@@ -120,6 +158,10 @@ impl TimerTable {
 
     pub fn stop_timer(&mut self, timer: Timer) {
         self.0[timer as usize] = None;
+    }
+
+    pub fn get_deadline(&self, timer: Timer) -> Option<HostTime> {
+        self.0[timer as usize]
     }
 
     pub fn has_expired(&self, timer: Timer, now: HostTime) -> bool {
@@ -168,6 +210,22 @@ mod tests {
         assert_eq!(timers.find_next_deadline(HostTime(4)), Some(HostTime(5)));
         assert_eq!(timers.find_next_deadline(HostTime(5)), Some(HostTime(9)));
         assert!(timers.has_expired(Timer::Digest, HostTime(8)));
+    }
+
+    #[test]
+    fn batch_interval_converges_by_the_cost_of_the_steps() {
+        // Each case has the CPU time of 100 ms of steps, and the range of the interval.
+        for (cost_microseconds, expected_milliseconds) in
+            [(50, 400..=400), (500, 180..=300), (2_000, 100..=100), (20_000, 18..=47)]
+        {
+            let mut interval = MAX_BATCH_INTERVAL;
+            for index in 0..200 {
+                let duration = interval * cost_microseconds / 100_000;
+                interval = adapt_batch_interval(interval, duration);
+                let is_expected = expected_milliseconds.contains(&interval.as_millis());
+                assert!(index < 50 || is_expected, "{interval:?} at {cost_microseconds}");
+            }
+        }
     }
 
     #[test]

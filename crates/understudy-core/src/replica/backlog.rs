@@ -1,17 +1,27 @@
-//! Orders the spares of one host that are far behind their leaders.
+//! Orders the followers of one host that are far behind their primaries.
 //!
 //! A host that returns from a pause has hundreds of them. If all ran at once, each would finish as late as
-//! the last, and so would one for which a failover waits. That one needs no permit.
+//! the last, and so would one for which players wait. That one needs no permit.
+
+use std::time::Duration;
 
 use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::log::Record;
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::Environment;
-use super::timeouts::{MAX_REPLAY_PERMIT_TIME, REPLAY_PERMIT_POLL_INTERVAL};
 
-/// The spares of one host that replay a backlog. `permit_count` bounds them, and the others ask again.
+/// A follower whose next record is this much older than the clock of its primary has a backlog. It exceeds
+/// the longest interval between batches, with a deferral of the log.
+const BACKLOG_AGE: Duration = Duration::from_millis(700);
+
+/// The interval at which it asks for a permit, and the time after which the next follower may start too.
+const REPLAY_PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_REPLAY_PERMIT_TIME: Duration = Duration::from_millis(200);
+
+/// The followers of one host that replay a backlog. `permit_count` bounds them, and the others ask again.
 #[derive(Debug)]
 pub struct ReplayPermits {
     permit_count: usize,
@@ -49,11 +59,9 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) -> bool {
-        let Some(replay) = self.role.get_replay_mut() else { return false };
-        let is_needed = replay.can_wait
-            && (!self.execution.is_idle() || !replay.receiver.queue.get_bytes().is_empty());
+        let is_needed = self.has_backlog();
+        let (replica, replay) = (self.get_id(), &mut self.replay);
         if is_needed != (replay.backlog == Backlog::Running) {
-            let replica = self.identity.replica;
             if context.environment.update_replay_permit(context.now, replica, is_needed) {
                 replay.backlog = Backlog::Running;
             } else if is_needed {
@@ -65,6 +73,18 @@ impl Replica {
             replay.backlog = Backlog::None;
         }
         replay.backlog == Backlog::Queued
+    }
+
+    /// Returns whether the process has old records to run, for whose results nobody waits.
+    fn has_backlog(&self) -> bool {
+        let Some((_, clock)) = self.node.get_primary_clock() else { return false };
+        if self.node.is_execution_awaited() {
+            return false;
+        }
+        match self.node.peek_record().map(Record::decode_bytes) {
+            Some(Ok(record)) => clock.match_time - record.header.time > BACKLOG_AGE,
+            _ => self.replay.backlog == Backlog::Running && self.is_running_step(),
+        }
     }
 }
 

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::Step;
-use understudy_protocol::peer::PeerBody;
-use understudy_protocol::program::ExitStatus;
-use understudy_protocol::records::MatchOutcome;
+use understudy_protocol::replication::Notice;
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
@@ -19,13 +17,13 @@ const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The delivery ends once no player has answered for this long. A gateway has its own timeout.
 const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// The backup records an exit this much later than the primary would, whose host may have lost the arbiter.
-const BACKUP_CLAIM_DELAY: Duration = Duration::from_secs(5);
+/// A follower records an exit this much later than the primary would, whose host may have lost the arbiter.
+const FOLLOWER_CLAIM_DELAY: Duration = Duration::from_secs(5);
 
 /// The least time in which players can answer a new primary, which does not know who was silent.
 const MIN_DELIVERY_TIME: Duration = Duration::from_secs(1);
 
-/// How often the primary tells the backup that a session answers.
+/// How often the primary tells the followers that a session answers.
 const ANSWER_NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A client cannot ask for a lost close packet once the end is recorded, so the last ones are repeated.
@@ -34,9 +32,6 @@ const CLOSE_REPEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A member advances at least this often, so a longer gap is a pause of its host.
 const MAX_MEASURED_INTERVAL: Duration = Duration::from_secs(1);
-
-/// How a match ends that is aborted before its program has.
-const ABORT_REASON: &str = "the match was stopped while it was frozen";
 
 /// The times for which a match has been protected after the commit of its exit. Each member counts
 /// them, and a snapshot carries them, so a failover neither restarts them nor uses them up.
@@ -59,23 +54,36 @@ pub(super) struct Ending {
     measured_at: Option<HostTime>,
     measured_committed_step: Step,
     /// The time for which this member has been unable to commit.
-    frozen_time: Duration,
+    pub frozen_time: Duration,
     /// The least `frozen_time` at which a requested abort is recorded.
     abort_timeout: Option<Duration>,
     /// Once the files are exported, the least lengths that the artifacts have at their step.
     pub exported_lengths: Option<[u64; 2]>,
     /// The time for which this primary has delivered the last updates, once it has begun to.
     delivery_time: Option<Duration>,
-    /// When the backup is next told that a session answers.
+    /// When it has begun to.
+    delivery_started_at: HostTime,
+    /// When the followers are next told that a session answers.
     next_answer_notice_at: HostTime,
     /// The time of the next repeat of the close packets, and the number of earlier ones.
     close_repeat: Option<(HostTime, u32)>,
-    /// The bytes that the claim of an abort adds to the console output, with their offset.
-    pub console_tail: Option<(u64, Vec<u8>)>,
-    /// The last step whose output that claim includes.
-    pub claimed_step: Step,
+    /// When this member began to run the steps of a stop that names another replica.
+    pub confirmation_started_at: Option<HostTime>,
     /// Whether the recorded end is the claim of this replica.
     pub has_recorded_end: bool,
+    /// Whether the node has been asked to record the end.
+    is_requested: bool,
+    /// Whether the completed node has sent its last messages.
+    pub has_informed_members: bool,
+    /// Whether the completed replica has ended its transfers.
+    pub has_released_resources: bool,
+}
+
+impl Ending {
+    /// Notes that this replica is no longer the primary.
+    pub fn stop_delivery(&mut self) {
+        (self.delivery_time, self.close_repeat) = (None, None);
+    }
 }
 
 impl Replica {
@@ -99,27 +107,12 @@ impl Replica {
     }
 
     fn is_abort_due(&self, frozen_timeout: Duration) -> bool {
-        self.ending.frozen_time >= frozen_timeout || self.is_exit_committed()
-    }
-
-    pub(super) fn is_exit_committed(&self) -> bool {
-        let metadata = &self.execution.metadata;
-        metadata.status.exit_status.is_some() && metadata.committed_step >= metadata.status.step
-    }
-
-    fn is_claiming_end(&self) -> bool {
-        self.arbiter.claim.as_ref().is_some_and(|claim| claim.end.is_some())
-    }
-
-    /// Returns whether a claim of this member may already have ended a match that could otherwise go
-    /// on. It then commits, acknowledges and sends nothing, which would contradict that record.
-    pub(super) fn is_sealed_by_abort(&self) -> bool {
-        self.is_claiming_end() && !self.is_exit_committed()
+        self.ending.frozen_time >= frozen_timeout || self.node.is_exit_released()
     }
 
     /// Adds the time since the previous call to the times on which the end depends.
     fn measure_times(&mut self, now: HostTime) {
-        let (is_protected, is_exit_committed) = (self.is_protected(), self.is_exit_committed());
+        let (is_protected, is_exit_committed) = (self.is_protected(), self.node.is_exit_released());
         let (ending, metadata) = (&mut self.ending, &mut self.execution.metadata);
         let measured_at = ending.measured_at.replace(now).unwrap_or(now);
         let interval = (now - measured_at).min(MAX_MEASURED_INTERVAL);
@@ -127,7 +120,7 @@ impl Replica {
         let has_committed =
             std::mem::replace(&mut ending.measured_committed_step, committed_step) < committed_step;
         let is_waiting = !is_protected
-            || self.execution.submitted_step > committed_step
+            || self.node.get_last_step() > committed_step
             || self.sequencer.signals.has_undelivered_signal(&metadata.signals);
         ending.frozen_time = if is_waiting && !has_committed {
             ending.frozen_time + interval
@@ -142,28 +135,44 @@ impl Replica {
         }
     }
 
-    /// Saves the written files after an exit. After its commit, delivers the last updates and records the end.
-    pub(super) fn advance_ending<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if self.role.get_peer().is_none() {
-            return;
+    /// Asks the node for the end of the match once that is due, or withdraws the request. Returns whether
+    /// the request has changed.
+    pub(super) fn advance_ending<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> bool {
+        if self.is_starting() {
+            return false;
         }
-        self.advance_abort(context);
-        let Some(status) = self.execution.metadata.status.exit_status.clone() else { return };
+        self.measure_times(context.now);
+        self.ending.abort_timeout = self.ending.abort_timeout.filter(|it| self.is_abort_due(*it));
+        let is_requested = self.get_role() != Role::Learner
+            && (self.advance_exit(context) || self.ending.abort_timeout.is_some());
+        self.node.set_end_request(context.now, is_requested);
+        std::mem::replace(&mut self.ending.is_requested, is_requested) != is_requested
+    }
+
+    /// After the commit of an exit, saves the written files and delivers the last updates. Returns whether
+    /// the end can be recorded.
+    fn advance_exit<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) -> bool {
+        let status = &self.execution.metadata.status;
+        let Some(status) =
+            status.exit_status.as_ref().filter(|_| self.node.is_exit_released()).cloned()
+        else {
+            return false;
+        };
         let lengths = self.execution.metadata.artifacts.get_executed_lengths();
-        self.export_files_once(context.environment, lengths);
-        if self.get_role() == Role::Spare || !self.is_exit_committed() {
-            return;
+        if self.has_process() {
+            self.export_files_once(context.environment, lengths);
         }
-        if self.get_role() == Role::Backup {
+        if self.active_epoch.is_none() {
             let times = &self.execution.metadata.delivery_times;
-            let is_overdue = times.total >= FINAL_DELIVERY_TIMEOUT + BACKUP_CLAIM_DELAY
-                || times.silence >= FINAL_SILENCE_TIMEOUT + BACKUP_CLAIM_DELAY;
-            if is_overdue && context.is_due(self.epoch_started_at + BACKUP_CLAIM_DELAY) {
-                self.claim_end(context, MatchOutcome::Ended(status));
-            }
-            return;
+            let is_overdue = times.total >= FINAL_DELIVERY_TIMEOUT + FOLLOWER_CLAIM_DELAY
+                || times.silence >= FINAL_SILENCE_TIMEOUT + FOLLOWER_CLAIM_DELAY;
+            return is_overdue && context.is_due(self.epoch_started_at + FOLLOWER_CLAIM_DELAY);
         }
         let delivery_time = *self.ending.delivery_time.get_or_insert_with(|| {
+            self.ending.delivery_started_at = context.now;
             self.sessions.keep_final_closes();
             self.sessions.end_match(&status);
             Duration::ZERO
@@ -172,17 +181,25 @@ impl Replica {
             self.execution.metadata.delivery_times.reset_silence();
             if self.ending.next_answer_notice_at <= context.now {
                 self.ending.next_answer_notice_at = context.now + ANSWER_NOTICE_INTERVAL;
-                self.send_to_peer(context.environment, PeerBody::SessionAnswered);
+                self.send_notice(context.environment, Notice::SessionAnswered);
             }
         }
         let times = &self.execution.metadata.delivery_times;
         let is_expired = times.total >= FINAL_DELIVERY_TIMEOUT
             || (times.silence >= FINAL_SILENCE_TIMEOUT && delivery_time >= MIN_DELIVERY_TIME);
-        // Without a backup the last updates could not be sent. If they have been, none is needed.
-        let is_delivered = self.sessions.is_flushed() || (is_expired && !self.stage.is_repairing());
-        if (is_delivered || self.ending.close_repeat.is_some()) && self.repeat_closes(context) {
-            self.claim_end(context, MatchOutcome::Ended(status));
+        // Without a quorum the last updates could not be sent. If they have been, none is needed.
+        let is_delivered = self.sessions.is_flushed() || (is_expired && self.is_protected());
+        // A follower exports its files once it knows of the release, and takes no news after the end.
+        let is_confirmed = self.node.is_confirmed_since(self.ending.delivery_started_at);
+        if !is_confirmed {
+            self.node.request_answers(context.now);
         }
+        let is_announced = (is_confirmed && self.node.have_followers_caught_up())
+            || delivery_time >= MIN_DELIVERY_TIME
+            || !self.is_protected();
+        (is_delivered || self.ending.close_repeat.is_some())
+            && self.repeat_closes(context)
+            && is_announced
     }
 
     /// Returns whether the repeats of the close packets are over.
@@ -207,18 +224,5 @@ impl Replica {
             self.ending.exported_lengths = Some(lengths);
             environment.perform_action(Action::ExportFiles);
         }
-    }
-
-    /// Records the end that `request_abort` has asked for. It needs no other member and no step.
-    pub(super) fn advance_abort<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        self.measure_times(context.now);
-        self.ending.abort_timeout = self.ending.abort_timeout.filter(|it| self.is_abort_due(*it));
-        if self.ending.abort_timeout.is_none() || self.get_role() == Role::Spare {
-            return;
-        }
-        let exit_status = self.execution.metadata.status.exit_status.clone();
-        let status = (exit_status.filter(|_| self.are_executed_steps_final()))
-            .unwrap_or_else(|| ExitStatus::Aborted(ABORT_REASON.into()));
-        self.claim_end(context, MatchOutcome::Ended(status));
     }
 }

@@ -1,23 +1,23 @@
 //! The boundary between a replica and its driver.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use understudy_protocol::agones::SdkUpdate;
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
 use understudy_protocol::heartbeat::PlayerReport;
 use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId, Revision, Step};
-use understudy_protocol::peer::PeerMessage;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::records::{
     HostIdentity, MatchDescriptor, MatchRecord, ReconfigurationReport,
 };
+use understudy_protocol::replication::{CpuPressure, Departure, Message, TakeoverCause};
 use understudy_protocol::time::{HostTime, WallTime};
 
 use super::signals::SignalCommand;
+use super::transfer_request::{TransferProgress, TransferRequest};
 use crate::detector::PeerHealth;
 use crate::placement::PlacementRequest;
-use crate::transfer::Refusal;
+use crate::transfer::TransferId;
 use understudy_protocol::sink::PacketSink;
 
 /// What a replica can ask of its host. No method blocks.
@@ -29,8 +29,12 @@ pub trait Environment: PacketSink {
     fn get_wall_time(&self) -> WallTime;
     /// Returns the verdict of the failure detector on a host in `Replica::list_watched_hosts`.
     fn get_health(&self, agent: AgentId) -> PeerHealth;
-    /// Returns the result of `Detector::get_expected_pause`.
-    fn get_expected_pause(&self, agent: AgentId) -> Duration;
+    /// Returns the result of `Detector::is_overdue` for such a host.
+    fn is_overdue(&self, agent: AgentId) -> bool;
+    /// Returns the result of `Detector::has_lossy_link`.
+    fn has_lossy_link(&self) -> bool;
+    /// Returns the result of `classify_cpu_pressure` for this host.
+    fn get_cpu_pressure(&self) -> CpuPressure;
     /// Returns the result of `Detector::has_paused_since`.
     fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool;
     /// Calls `ReplayPermits::update_permit` on the permits of the host.
@@ -47,13 +51,11 @@ pub trait Environment: PacketSink {
     /// Returns the host with this name.
     fn find_host(&self, name: &str) -> Option<HostIdentity>;
     /// Sends a datagram to a replica on `host`.
-    fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>);
+    fn send_message(&mut self, host: &HostIdentity, message: &Message<'_>);
     /// Gives the next record to the match process. Answer: `Replica::handle_step_output`.
     fn submit_record(&mut self, record: &[u8]);
     /// Returns whether the match process is stopped, or waits in the kernel. It may take a syscall.
     fn is_process_blocked(&self) -> bool;
-    /// Returns the total CPU time of the match process. It may take a syscall.
-    fn read_process_cpu_time(&self) -> Option<Duration>;
     /// Returns the private memory of the match process. It may take a syscall.
     fn measure_process_bytes(&self) -> Option<u64>;
     /// Writes committed bytes of an artifact. They are the same on every replica.
@@ -90,23 +92,19 @@ pub struct Prerequisites {
 pub enum Action {
     /// Reads the record of the match. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
     ReadRecord,
-    /// Tests with a write that the arbiter of the match can store a claim, which it cannot if it has lost data
-    /// after `Replica::get_known_revision`. Answer, exactly once: `ReplicaEvent::WriteProbed`.
-    ProbeWrite {
-        /// A probe of this host that is in flight serves too, if it was sent at most this long ago.
-        max_age: Duration,
-    },
     /// Sends a compare-and-swap. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
     SwapRecord {
-        /// The revision of the record of the current epoch.
+        /// The revision of the record to replace, or 0 to create the record.
         expected: Revision,
-        /// The record of the next epoch.
+        /// The next record.
         record: Box<MatchRecord>,
+        /// Whether players wait for it. Other requests must not delay it.
+        is_urgent: bool,
     },
-    /// Stores the record again that the arbiter has lost, if it supersedes the stored one and the match was not
-    /// removed. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
+    /// Stores the record of a new generation, if it supersedes the stored one and the match was not removed.
+    /// Answer, exactly once: `ReplicaEvent::ArbiterReply`.
     RestoreRecord {
-        /// Nothing may be stored if the arbiter has lost data after this revision.
+        /// Nothing may be stored unless the content of the arbiter still begins at this revision.
         shard_revision: Revision,
         /// The record.
         record: Box<MatchRecord>,
@@ -129,8 +127,8 @@ pub enum Action {
     StartTransfer(Box<TransferRequest>),
     /// Answers `TransferProgress::TargetReady`: snapshots the idle process and sends it with `state`.
     SendSnapshot {
-        /// The `replica` of the request.
-        replica: ReplicaId,
+        /// The `id` of the transfer.
+        id: TransferId,
         /// The step that the process has run.
         step: Step,
         /// The encoded state of the replica, for `Replica::from_snapshot`.
@@ -142,89 +140,32 @@ pub enum Action {
     CancelTransfer,
     /// Tells the host that the pages which it holds are no longer needed.
     DropPages(HostIdentity),
-    /// The program has ended: saves the files that it wrote.
+    /// The process has the final state of the match: saves the files that it wrote.
     ExportFiles,
-    /// This replica has resumed output as the primary of a new epoch.
+    /// This primary has resumed output after the start, a takeover, or the loss or repair of a member.
     ReportReconfiguration(ReconfigurationReport),
+    /// This replica has won a claim on a new epoch.
+    ReportTakeover(TakeoverCause),
+    /// This primary has recorded a vote in which no two results were equal.
+    ReportUndecidedVote,
+    /// Calls `Detector::record_slow_primary`.
+    ReportSlowness,
     /// Calls `Detector::send_player_report`.
     SendPlayerReport(AgentId, PlayerReport),
     /// A value that `Replica::get_status` returns has changed on the primary.
     PublishStatus,
 }
 
-/// The purpose of a transfer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TransferKind {
-    /// Creates the first backup of a match, from a snapshot that the process waits for.
-    Start,
-    /// The same for a repair, which players wait for.
-    Foreground,
-    /// Creates a spare that replays the log. Most pages are copied while the match plays.
-    Background,
-    /// Copies changed pages to a spare that runs nothing.
-    Staging,
-    /// Like `Background`, for a second spare. It has the lowest priority, and its host may refuse it.
-    SecondSpare,
-}
-
-impl TransferKind {
-    /// Returns whether the match plays during the transfer, which can therefore be queued.
-    pub fn is_queued(self) -> bool {
-        matches!(self, Self::Background | Self::Staging | Self::SecondSpare)
-    }
-}
-
-/// The content of [`Action::StartTransfer`].
-#[derive(Debug, Clone)]
-pub struct TransferRequest {
-    /// The identifier of this attempt, and of the replica that it creates.
-    pub replica: ReplicaId,
-    /// The receiving host.
-    pub target: HostIdentity,
-    /// The purpose.
-    pub kind: TransferKind,
-    /// A spare on `target` whose process the transfer should take; see `Replica::yield_process`.
-    pub replaced: Option<ReplicaId>,
-    /// Whether `target` probably holds most pages.
-    pub is_incremental: bool,
-    /// What to copy besides pages.
-    pub prerequisites: Prerequisites,
-}
-
-/// An event of a transfer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum TransferProgress {
-    /// The transfer has left its queue, or data has moved on its path since the previous report. It is
-    /// repeated every `TRANSFER_PROGRESS_INTERVAL`.
-    Advanced,
-    /// Half of the memory of the match has been sent, so the copy is worth keeping if it is cancelled.
-    HalfSent,
-    /// The target waits for the snapshot.
-    TargetReady,
-    /// The local process has listed the pages of the snapshot.
-    SnapshotListed,
-    /// The local process may run steps again.
-    SnapshotRead,
-    /// The new replica runs, or the staging pass is complete.
-    Delivered {
-        /// The bytes of the snapshot, or of the pass.
-        byte_count: u64,
-    },
-    /// The target has not accepted the transfer.
-    Refused(Refusal),
-    /// The transfer has stopped. The new replica may or may not exist.
-    Failed,
-}
-
 /// The answer of the arbiter to a read or a compare-and-swap.
 #[derive(Debug, Clone)]
 pub enum ArbiterReply {
-    /// The stored record and its revision.
+    /// The stored record and its revision. A record of this match has an end, or is verified.
     Found(Box<MatchRecord>, Revision),
     /// No record has the name of the match. From epoch 1 on, this and the record of another match also mean
     /// that the match was removed after `Replica::get_known_revision`.
     Missing,
-    /// The match has no record at this revision of its shard, and nothing shows that it was removed.
+    /// The content of the arbiter begins at this revision, and has no trustworthy record of the match. Nothing
+    /// shows that it was removed.
     RecordLost(Revision),
     /// The first claim was refused, since a match with this name was removed after the start began.
     NameRemoved,
@@ -237,11 +178,6 @@ pub enum ArbiterReply {
 pub enum ReplicaEvent {
     /// Answers `Action::ReadRecord`, `Action::SwapRecord` or `Action::RestoreRecord`.
     ArbiterReply(ArbiterReply),
-    /// Answers `Action::ProbeWrite`.
-    WriteProbed {
-        /// Whether the arbiter has confirmed the write.
-        is_stored: bool,
-    },
     /// Answers `Action::ResolveFile`, or names the fault of this host that prevents an answer.
     FileResolved(Result<FileResult, String>),
     /// Answers `Action::FetchContent`.
@@ -253,24 +189,24 @@ pub enum ReplicaEvent {
         /// Whether the cache now holds the content.
         is_present: bool,
     },
-    /// Reports on the transfer with this `replica` in its request.
-    Transfer(ReplicaId, TransferProgress),
+    /// Reports on the transfer with this `id`.
+    Transfer(TransferId, TransferProgress),
     /// The match process has died or has violated its protocol, for this reason.
     ProcessFailed(String),
     /// Calls `Replica::request_signal`.
     Signal(SignalCommand),
-    /// Asks the other member to replace this replica, with a new backup on the named host if any.
-    RequestMigration(Option<String>),
+    /// Describes the copy in the arbiter of what `Replica::get_sdk_report` returns.
+    SdkUpdate(Box<SdkUpdate>),
+    /// Makes this replica leave the match, or withdraws that. A primary hands over first.
+    SetDeparture(Option<Departure>),
     /// Reads the record, which may have been ended from outside or lost, and publishes the status again.
     VerifyRecord,
-    /// Withdraws `RequestMigration`.
-    CancelMigration,
 }
 
 /// Why a replica no longer exists. The driver removes it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Completion {
-    /// The match continues without this replica. A member can go on as a spare; see `Replica::into_spare`.
+    /// The match continues without this replica.
     Retired,
     /// The match is over.
     MatchOver,
@@ -310,7 +246,12 @@ pub enum StartFailure {
         /// The end of its console output.
         console_tail: String,
     },
-    /// No host accepted the backup.
+    /// The program did not report its readiness through the Agones SDK in time.
+    NotReady {
+        /// The end of its console output.
+        console_tail: String,
+    },
+    /// No host accepted the first follower.
     NoBackupHost,
     /// The arbiter did not answer.
     ArbiterUnavailable,

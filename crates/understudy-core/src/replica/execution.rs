@@ -6,30 +6,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::codec::DecodeError;
+use understudy_protocol::codec::{DecodeError, decode_value};
+use understudy_protocol::crash::{Crash, MAX_CRASH_BYTES};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::log::{Record, RecordHeader};
 use understudy_protocol::output::{MAX_UNREACHABLE_PORT_COUNT, Output, StepOutput, StepStatus};
-use understudy_protocol::peer::RECENT_CHECK_COUNT;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::recording;
 use understudy_protocol::recording::compute_recorded_digest;
+use understudy_protocol::replication::ProgramState;
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
+use super::advance_context::AdvanceContext;
+use super::agones::SdkReports;
 use super::artifacts::HeldArtifacts;
 use super::console_quota::ConsoleQuota;
 use super::ending::DeliveryTimes;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
-use super::memory_comparison::MemoryScan;
+use super::memory_scan::MemoryScan;
 use super::outbound_metadata::OutboundMetadata;
 use super::signals::{SignalCommand, SignalHistory};
-use super::timeouts::{BLOCKED_STEP_TIMEOUT, MAX_BLOCKED_ALLOWANCE};
 use crate::byte_queue::ByteQueue;
 use crate::digest::extend_digest;
+use crate::quorum::StepResult;
 use crate::session::{PlayerSessions, SessionError};
 
 /// The bound on the list of unsupported features. Further ones, and longer names, are not listed.
@@ -42,8 +45,8 @@ const MAX_ABORT_REASON_BYTES: usize = 8 << 10;
 /// No real step or artifact length reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 55;
 
-/// The number of memory digests kept for comparison. The oldest is dropped.
-const MEMORY_DIGEST_COUNT: usize = 4;
+/// The interval at which the host is asked whether the process is blocked in its running step.
+pub(super) const BLOCKED_STEP_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The reason why a record or a step output is unusable.
 #[derive(Debug, thiserror::Error)]
@@ -66,8 +69,7 @@ pub(super) struct ReplicatedMetadata {
     pub header: RecordHeader,
     pub status: StepStatus,
     pub digest: OutputDigest,
-    pub recent_checks: [u8; RECENT_CHECK_COUNT],
-    pub memory_scan: MemoryScan,
+    memory_scan: MemoryScan,
     pub committed_step: Step,
     /// Sorted by hash.
     contents: Arc<Vec<ContentReference>>,
@@ -75,11 +77,14 @@ pub(super) struct ReplicatedMetadata {
     pub unopened_ports: Vec<Port>,
     pub unsupported_features: BTreeSet<String>,
     pub unreachable_ports: Vec<Port>,
+    /// The latest crash of a process.
+    pub crash: Option<Box<Crash>>,
     pub outbound: OutboundMetadata,
     pub artifacts: HeldArtifacts,
     pub console_quota: ConsoleQuota,
     pub delivery_times: DeliveryTimes,
     pub signals: SignalHistory,
+    pub sdk_reports: SdkReports,
 }
 
 impl ReplicatedMetadata {
@@ -95,17 +100,18 @@ impl ReplicatedMetadata {
             header: RecordHeader::default(),
             status: StepStatus::default(),
             digest: OutputDigest::default(),
-            recent_checks: [0; RECENT_CHECK_COUNT],
             memory_scan: MemoryScan::default(),
             committed_step: Step(0),
             contents: Arc::default(),
             unsupported_features: BTreeSet::new(),
             unreachable_ports: Vec::new(),
+            crash: None,
             outbound: OutboundMetadata::default(),
             artifacts,
             console_quota: ConsoleQuota::default(),
             delivery_times: DeliveryTimes::default(),
             signals: SignalHistory::default(),
+            sdk_reports: SdkReports::default(),
         }
     }
 
@@ -126,8 +132,17 @@ impl ReplicatedMetadata {
             self.unsupported_features.len(),
             self.unreachable_ports.len(),
             failure_count,
-            self.unopened_ports.is_empty(),
+            self.is_ready(),
         )
+    }
+
+    /// Returns whether the program has reported its readiness through the Agones SDK, or if it uses none,
+    /// has listened on all its ports.
+    pub fn is_ready(&self) -> bool {
+        match self.program.agones {
+            Some(_) => self.sdk_reports.get_latest_report().is_some_and(|it| it.has_been_ready),
+            None => self.unopened_ports.is_empty(),
+        }
     }
 
     pub fn get_prerequisites(&self) -> Prerequisites {
@@ -149,24 +164,30 @@ impl ReplicatedMetadata {
     }
 }
 
-/// A step that has run locally, kept until every follower has verified it.
+/// A step that has run locally.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct ExecutedStep {
-    pub step: Step,
-    pub digest: OutputDigest,
+    step: Step,
     pub finished_at: HostTime,
-    /// The time that the process took for all local steps up to this one.
-    cumulative_work: Duration,
     /// The update bytes of all local steps up to this one.
-    pub cumulative_update_bytes: u64,
+    cumulative_update_bytes: u64,
 }
 
-/// What a step means for replication.
+/// What a step means for the replica.
 pub(super) struct StepSummary {
+    pub result: StepResult,
     pub has_player_output: bool,
     /// Whether a fact has changed that `Replica::get_status` reports.
     pub has_changed_status: bool,
-    pub has_just_exited: bool,
+}
+
+/// Any signal may stem from damaged memory, as may a hang or an exceeded limit. Equal results still win a vote.
+fn classify_exit(status: Option<&ExitStatus>) -> ProgramState {
+    match status {
+        None => ProgramState::Running,
+        Some(ExitStatus::Exited(_)) => ProgramState::Exited,
+        Some(ExitStatus::Signaled(_) | ExitStatus::Aborted(_)) => ProgramState::Crashed,
+    }
 }
 
 #[derive(Debug)]
@@ -180,29 +201,17 @@ pub(super) struct Execution {
     pub started_at: HostTime,
     /// When this replica first finished a step whose latest signal was the SIGTERM of a stop.
     pub stop_signaled_at: Option<HostTime>,
-    /// The part of the running step in which the process or its host was stopped, up to `observed_at`.
-    blocked_duration: Duration,
     observed_at: HostTime,
     /// Whether the process was blocked in the running step at `observed_at`.
     pub is_blocked: bool,
-    /// The CPU time of the process at the first and the latest observation in the running step.
-    cpu_time_samples: Option<(Duration, Duration)>,
-    /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
+    /// Consecutive steps from the committed one, or else the snapshot, up to the latest; never empty.
     history: VecDeque<ExecutedStep>,
-    /// The latest values of the running memory digest, with their steps.
-    pub memory_digests: VecDeque<(Step, u64)>,
 }
 
 impl Execution {
     pub fn new(now: HostTime, metadata: ReplicatedMetadata, is_recorded: bool) -> Self {
         let step = metadata.status.step;
-        let latest = ExecutedStep {
-            step,
-            digest: metadata.digest,
-            finished_at: now,
-            cumulative_work: Duration::ZERO,
-            cumulative_update_bytes: 0,
-        };
+        let latest = ExecutedStep { step, finished_at: now, cumulative_update_bytes: 0 };
         Self {
             metadata,
             is_recorded,
@@ -210,12 +219,9 @@ impl Execution {
             submitted_step: step,
             started_at: now,
             stop_signaled_at: None,
-            blocked_duration: Duration::ZERO,
             observed_at: now,
             is_blocked: false,
-            cpu_time_samples: None,
             history: VecDeque::from([latest]),
-            memory_digests: VecDeque::new(),
         }
     }
 
@@ -272,6 +278,7 @@ impl Execution {
 
         let metadata = &mut self.metadata;
         let previous_status = metadata.summarize_status();
+        let mut has_sdk_report = false;
         for item in output.iterate_outputs() {
             match item? {
                 Output::Console { bytes, .. } => {
@@ -287,6 +294,13 @@ impl Execution {
                     if metadata.unreachable_ports.len() < MAX_UNREACHABLE_PORT_COUNT =>
                 {
                     metadata.unreachable_ports.push(port)
+                }
+                Output::SdkReport(report) => {
+                    metadata.sdk_reports.hold_report(step, decode_value(report)?);
+                    has_sdk_report = true;
+                }
+                Output::Crashed(crash) if crash.len() <= MAX_CRASH_BYTES => {
+                    metadata.crash = Some(decode_value(crash)?)
                 }
                 Output::GatewayNeeded => metadata.outbound.has_needed_gateway = true,
                 Output::ConnectionFailed { destination, cause } => {
@@ -310,24 +324,26 @@ impl Execution {
         if let Some(ExitStatus::Aborted(reason)) = &mut output.status.exit_status {
             reason.truncate(reason.floor_char_boundary(MAX_ABORT_REASON_BYTES));
         }
+        let status = &output.status;
+        let result = StepResult {
+            digest,
+            // The next slice waits for the commit of an earlier one.
+            has_output: effects.has_player_output || status.has_unfinished_slices || has_sdk_report,
+            is_silent: output.encoded_outputs.is_empty() && !status.has_unfinished_slices,
+            was_preempted: status.was_preempted,
+            program_state: classify_exit(status.exit_status.as_ref()),
+            memory_digest: (status.memory_digest)
+                .map(|slice| metadata.memory_scan.add_slice(slice, status.memory_digest_cursor)),
+        };
         let summary = StepSummary {
+            result,
             has_player_output: effects.has_player_output,
             has_changed_status: metadata.summarize_status() != previous_status,
-            has_just_exited: output.status.exit_status.is_some()
-                && metadata.status.exit_status.is_none(),
         };
-        if summary.has_just_exited {
+        if status.exit_status.is_some() && metadata.status.exit_status.is_none() {
             metadata.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
                 metadata.console_quota.write_tail(step, buffer)
             });
-        }
-        if let Some(memory_digest) = output.status.memory_digest {
-            if self.memory_digests.len() == MEMORY_DIGEST_COUNT {
-                self.memory_digests.pop_front();
-            }
-            let cursor = output.status.memory_digest_cursor;
-            let running_digest = metadata.memory_scan.add_slice(memory_digest, cursor);
-            self.memory_digests.push_back((step, running_digest));
         }
         metadata.signals.apply_record(&record);
         if metadata.signals.get_latest_id() == Some(SignalCommand::TERMINATE.id) {
@@ -336,17 +352,10 @@ impl Execution {
         metadata.header = record.header;
         metadata.status = output.status;
         metadata.digest = digest;
-        metadata.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
         self.is_blocked = false;
-        self.cpu_time_samples = None;
-        let excess =
-            std::mem::take(&mut self.blocked_duration).saturating_sub(MAX_BLOCKED_ALLOWANCE);
         self.history.push_back(ExecutedStep {
             step,
-            digest,
             finished_at: now,
-            cumulative_work: self.get_cumulative_work()
-                + (now - self.started_at).saturating_sub(excess),
             cumulative_update_bytes: self.get_cumulative_update_bytes()
                 + effects.update_bytes as u64,
         });
@@ -359,87 +368,41 @@ impl Execution {
         self.history.back().map_or(0, |latest| latest.cumulative_update_bytes)
     }
 
-    /// Measures for how long the process is blocked in a long step. The host has run since `running_since`.
-    pub fn observe_process(
-        &mut self,
-        now: HostTime,
-        running_since: HostTime,
-        environment: &impl Environment,
-    ) {
-        let since = self.observed_at.max(self.started_at);
-        if !self.is_idle() && now - since >= BLOCKED_STEP_TIMEOUT {
-            self.is_blocked = environment.is_process_blocked();
-            if let Some(cpu_time) = environment.read_process_cpu_time() {
-                self.cpu_time_samples.get_or_insert((cpu_time, cpu_time)).1 = cpu_time;
-            }
-            let blocked_until = if self.is_blocked { now } else { running_since };
-            self.blocked_duration += blocked_until - since;
-            self.observed_at = now;
+    /// Finds out whether the process is blocked in a long step.
+    pub fn observe_process<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let now = context.now;
+        // Most steps end before a timer is worth setting.
+        if self.is_idle() || now - self.started_at < BLOCKED_STEP_TIMEOUT / 4 {
+            return;
+        }
+        if context.is_due(self.observed_at.max(self.started_at) + BLOCKED_STEP_TIMEOUT) {
+            (self.is_blocked, self.observed_at) = (context.environment.is_process_blocked(), now);
         }
     }
 
-    /// Returns the CPU time between the first and the latest observation in the running step.
-    pub fn get_step_cpu_milliseconds(&self) -> u16 {
-        let (first, latest) = self.cpu_time_samples.unwrap_or_default();
-        u16::try_from(latest.saturating_sub(first).as_millis()).unwrap_or(u16::MAX)
-    }
-
-    fn get_cumulative_work(&self) -> Duration {
-        self.history.back().map_or(Duration::ZERO, |latest| latest.cumulative_work)
-    }
-
-    /// Returns the time that the retained steps after `step` have taken here.
-    pub fn sum_work_after(&self, step: Step) -> Duration {
-        let first = self.find_step(step.max(self.history[0].step));
-        first.map_or(Duration::ZERO, |first| self.get_cumulative_work() - first.cumulative_work)
-    }
-
-    /// Returns the first step after `step` that had updates or finished after `horizon`. If there is none
-    /// yet, it is the step after the latest.
-    pub fn find_next_report(&self, step: Step, horizon: HostTime) -> Step {
-        let update_bytes = self.find_step(step).unwrap_or(&self.history[0]).cumulative_update_bytes;
-        let index = (self.history).partition_point(|it| {
-            it.cumulative_update_bytes <= update_bytes && it.finished_at <= horizon
-        });
-        Step(self.history[0].step.0 + index as u64)
-    }
-
-    pub fn find_step(&self, step: Step) -> Option<&ExecutedStep> {
-        self.history.get(step.0.checked_sub(self.history.front()?.step.0)? as usize)
+    /// Writes the artifacts of the executed steps up to `step`, and forgets the earlier steps.
+    pub fn commit_step(&mut self, step: Step, environment: &mut impl Environment) {
+        debug_assert!(step <= self.get_executed_step());
+        self.metadata.committed_step = step;
+        self.metadata.sdk_reports.commit_reports(step);
+        self.metadata.artifacts.release_bytes(step, environment);
+        while self.history.pop_front_if(|executed| executed.step < step).is_some() {}
     }
 
     /// Returns the oldest step that has run locally and is not committed.
     pub fn find_oldest_held_step(&self) -> Option<&ExecutedStep> {
-        self.find_step(self.metadata.committed_step.get_next())
-    }
-
-    /// Returns when the local process began the oldest step that is not committed.
-    pub fn find_uncommitted_start(&self) -> Option<HostTime> {
-        let Some(held) = self.find_oldest_held_step() else {
-            return (!self.is_idle()).then_some(self.started_at);
-        };
-        let work =
-            self.sum_work_after(self.metadata.committed_step) - self.sum_work_after(held.step);
-        Some(HostTime(held.finished_at.0.saturating_sub(work.as_nanos() as u64)))
+        self.history.iter().find(|executed| executed.step > self.metadata.committed_step)
     }
 
     /// Returns the memory that uncommitted steps take. A step without output counts too.
     pub fn get_held_byte_count(&self) -> u64 {
-        let committed = self.find_step(self.metadata.committed_step).unwrap_or(&self.history[0]);
-        let step_count = self.get_executed_step().0 - committed.step.0;
-        self.get_cumulative_update_bytes() - committed.cumulative_update_bytes
-            + step_count * size_of::<ExecutedStep>() as u64
+        self.get_cumulative_update_bytes() - self.history[0].cumulative_update_bytes
+            + ((self.history.len() - 1) * size_of::<ExecutedStep>()) as u64
             + self.metadata.artifacts.get_held_byte_count() as u64
     }
 
     pub fn trim_queues(&mut self) {
         self.running_records.trim_capacity();
         trim_queue(&mut self.history);
-    }
-
-    /// Forgets the steps before `step`.
-    pub fn trim_history(&mut self, step: Step) {
-        let step = step.min(self.get_executed_step());
-        while self.history.pop_front_if(|executed| executed.step < step).is_some() {}
     }
 }

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use understudy_protocol::files::FileResult;
-use understudy_protocol::ids::{Epoch, Step};
+use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::time::HostTime;
 
+use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
 use super::execution::ReplicatedMetadata;
-use super::{Replica, Role};
+
+/// The progress timeout that a driver applies to a file operation or a fetch for which players wait.
+pub const URGENT_FILE_TIMEOUT: Duration = Duration::from_millis(250);
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -32,8 +35,6 @@ pub(super) struct FileLookup {
     pub fault: Option<String>,
     /// When the first request was answered. In a new match that includes capturing the declared paths.
     first_answered_at: Option<HostTime>,
-    /// The epoch in which this follower has failed to fetch the content that it waits for.
-    failed_fetch_epoch: Option<Epoch>,
 }
 
 impl FileLookup {
@@ -73,19 +74,23 @@ impl FileLookup {
     }
 
     /// Writes the result, if there is one. It must be the first event of its record.
+    /// Returns whether the result refers to content, which the followers must fetch.
     pub fn write_result(
         &mut self,
         metadata: &mut ReplicatedMetadata,
         writer: &mut RecordWriter<'_>,
-    ) {
+    ) -> bool {
+        let mut has_content = false;
         if self.step == metadata.status.step
             && let LookupState::Resolved(result) = std::mem::take(&mut self.state)
         {
             if let Some(content) = result.get_content() {
                 metadata.insert_content(content.clone());
+                has_content = true;
             }
             writer.write_event(&Event::FileResult(result));
         }
+        has_content
     }
 
     /// Returns since when the program of a match that began at `started_at` has been able to run, or
@@ -97,16 +102,12 @@ impl FileLookup {
 }
 
 impl Replica {
-    pub(super) fn record_content_fetch(&mut self, is_present: bool) {
-        self.sequencer.files.failed_fetch_epoch = (!is_present).then_some(self.epoch);
-    }
-
     /// Returns whether the next step of this replica needs a file that its host has failed to provide.
     pub(super) fn has_file_fault(&self) -> bool {
         let files = &self.sequencer.files;
-        match self.get_role() {
-            Role::Primary => files.fault.is_some() && files.step == self.execution.submitted_step,
-            _ => files.failed_fetch_epoch == Some(self.epoch),
+        match self.active_epoch {
+            Some(_) => files.fault.is_some() && files.step == self.execution.submitted_step,
+            None => self.replay.failed_fetch_count > 0,
         }
     }
 }

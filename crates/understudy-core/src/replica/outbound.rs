@@ -1,16 +1,15 @@
 //! What a replica does for a match with destinations. The connections themselves are state of the
 //! virtual kernel, and the session of the gateway is that of a player.
 //!
-//! A request leaves only after its commit, so such a match gets its first backup before it listens.
+//! A request leaves only after its commit, so such a match gets its first follower before it listens.
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{AgentId, Epoch};
+use understudy_protocol::ids::{AgentId, Step};
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
-use super::lifecycle::LISTEN_TIMEOUT;
-use super::role::RoleState;
+use super::start::LISTEN_TIMEOUT;
 use super::{Replica, Role, SignalCommand};
 use crate::clock::INITIAL_TIME;
 use crate::session::Route;
@@ -19,29 +18,32 @@ use crate::session::Route;
 /// operators can list, follow and stop it.
 const EARLY_PROTECTION_DELAY: Duration = Duration::from_secs(2);
 
-/// The time after which the backup invites gateways too. A primary that is partitioned from them can invite
-/// none, and only their unanswered joins make the backup take over.
-const BACKUP_INVITATION_DELAY: Duration = Duration::from_secs(3);
+/// The time after which a follower invites gateways too. A primary that is partitioned from them can invite
+/// none, and only their unanswered joins make a follower take over.
+const FOLLOWER_INVITATION_DELAY: Duration = Duration::from_secs(3);
 
 impl Replica {
-    /// Returns whether the program has listened on all its ports.
+    /// Returns whether the program has listened on all its ports, or with the Agones SDK, has reported its readiness.
     pub fn has_listened(&self) -> bool {
-        self.execution.metadata.unopened_ports.is_empty()
+        self.execution.metadata.is_ready()
     }
 
-    /// Returns whether the primary of epoch 0 looks for its first backup.
-    pub(super) fn needs_first_backup<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
+    /// Returns whether the primary of a new match looks for its first follower.
+    pub(super) fn needs_first_follower<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
+        // Only the first primary can answer the requests that capture the files of the match.
+        let status = &self.execution.metadata.status;
+        let has_captured_files = status.step > Step(0) && status.file_request.is_none();
         self.has_listened()
             || !self.descriptor.destinations.is_empty()
                 && (self.execution.metadata.outbound.has_needed_gateway
-                    || !self.stage.is_stable()
                     || self.execution.is_idle()
+                        && has_captured_files
                         && context.is_due(self.epoch_started_at + EARLY_PROTECTION_DELAY))
     }
 
     /// Kills a protected program that does not listen in time. Before epoch 1, its start fails instead.
     pub(super) fn enforce_listen_timeout<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if self.has_listened() || self.epoch == Epoch(0) {
+        if self.has_listened() || self.is_starting() {
             return;
         }
         // Guest time continues across failovers, but can fall behind while the program computes.
@@ -57,25 +59,6 @@ impl Replica {
         self.sessions.get_unresponsive_gateway()
     }
 
-    /// Returns the members as this replica knows them, for clients that cannot locate them through the arbiter.
-    pub fn find_known_route(&self) -> Option<Route> {
-        let local = &self.identity;
-        let (epoch, primary, backup) = match &self.role {
-            RoleState::Starting => return None,
-            RoleState::Primary(state) => (self.epoch, local, &state.backup.member),
-            RoleState::Backup(state) => (self.epoch, &state.primary.member, local),
-            // A spare may know only one member, and not its role. With the preceding epoch, the route
-            // of any member replaces this one.
-            RoleState::Spare(state) => (
-                Epoch(self.epoch.0.saturating_sub(1)),
-                &state.leaders.first()?.member,
-                &state.leaders.last()?.member,
-            ),
-        };
-        let [primary, backup] = [primary, backup].map(|member| member.host.player_address);
-        (self.epoch > Epoch(0)).then_some(Route { epoch, primary, backup, spare: None })
-    }
-
     /// Returns the route by which a gateway joins, if the match lacks one and its primary could admit it now.
     pub fn find_gateway_route(&self) -> Option<Route> {
         if self.descriptor.destinations.is_empty()
@@ -85,15 +68,16 @@ impl Replica {
             return None;
         }
         match self.get_role() {
-            Role::Primary => (self.sessions.get_route())
-                .filter(|route| self.is_protected() && route.epoch == self.epoch),
-            Role::Backup => self.find_known_route(),
-            Role::Spare => None,
+            Role::Primary => {
+                self.active_epoch.filter(|_| self.is_protected()).and(self.find_known_route())
+            }
+            Role::Follower => self.find_known_route().filter(|_| self.is_backup()),
+            Role::Learner => None,
         }
     }
 
     /// Returns how long the match must have lacked a gateway before this member invites one.
     pub fn get_invitation_delay(&self) -> Duration {
-        if self.get_role() == Role::Primary { Duration::ZERO } else { BACKUP_INVITATION_DELAY }
+        if self.get_role() == Role::Primary { Duration::ZERO } else { FOLLOWER_INVITATION_DELAY }
     }
 }

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, MachineVersion, RecordWriter};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 
+use super::Replica;
 use super::advance_context::AdvanceContext;
+use super::agones::{PendingSdkUpdate, create_identity_event};
 use super::digest_schedule::DigestSchedule;
 use super::environment::Environment;
-use super::execution::{ReplicatedMetadata, StepSummary};
+use super::execution::ReplicatedMetadata;
 use super::file_lookup::FileLookup;
 use super::signals::SignalQueue;
+use super::start::StartStage;
 use super::tick_phase::{TickAligner, TickPhase};
-use super::timeouts::{CLOCK_PAUSE_TIMEOUT, CLOCK_SILENCE_TIMEOUT};
-use super::{Replica, Role};
 use crate::clock::MatchClock;
 use crate::overload::OverloadMonitor;
 use crate::session::Urgency;
@@ -24,8 +24,18 @@ use crate::session::Urgency;
 /// ordinary reconfiguration, and limits the burst of updates that follows one.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
 
-/// The match also pauses once it holds this much output, or its backup lacks this much log.
+/// The match also pauses once it holds this much output.
 pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
+
+/// The clocks of a replica stop this long after it has last heard its primary, or has last run as the primary.
+pub(super) const CLOCK_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The clocks of a primary stop this long after it has paused. The next tick is then overdue, and runs as
+/// soon as the match resumes.
+const CLOCK_PAUSE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The same if no timer is due within that time. It still covers the pause for a snapshot or a claim.
+const IDLE_CLOCK_PAUSE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The time between steps for inputs, while the program rarely answers them at once. With the commit
 /// of an answer it stays within 4 ms. Any input may be answered, so no history makes it longer.
@@ -48,18 +58,13 @@ const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
 /// same deadline moves by the cost of a few syscalls.
 const DEFERRAL_TOLERANCE: Duration = Duration::from_micros(50);
 
-/// The longest time for which the output of a tick stays unread while the backup runs that tick.
-const MAX_UPDATE_DEFERRAL: Duration = Duration::from_millis(2);
-
 /// The time until which the output of a running step may stay unread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct OutputDeferral {
     /// When the driver must read the output.
     pub deadline: HostTime,
-    /// An output with a timer before this time cannot wait.
+    /// An output with a timer before this time cannot wait, nor can one that does more than consume inputs.
     pub horizon: GuestTime,
-    /// Whether an output can wait even if it does more than consume inputs.
-    pub includes_effects: bool,
 }
 
 /// The reason for a step.
@@ -77,6 +82,7 @@ pub(super) struct Sequencer {
     pub start_seed: Option<[u8; 32]>,
     pub files: FileLookup,
     pub signals: SignalQueue,
+    pub sdk_update: PendingSdkUpdate,
     pub overload_monitor: OverloadMonitor,
     appended_at: HostTime,
     appended_wall_time: WallTime,
@@ -101,6 +107,7 @@ impl Sequencer {
             start_seed: None,
             files: FileLookup::default(),
             signals: SignalQueue::default(),
+            sdk_update: PendingSdkUpdate::default(),
             overload_monitor: OverloadMonitor::default(),
             appended_at: now,
             appended_wall_time: WallTime(0),
@@ -121,17 +128,13 @@ impl Sequencer {
         self.digest_schedule = DigestSchedule::new(now);
     }
 
-    pub fn request_memory_digest(&mut self, now: HostTime) {
-        self.digest_schedule.request_digest(now);
-    }
-
     pub fn free_buffer(&mut self) {
         self.buffer = Vec::new();
     }
 
-    pub fn record_step_result(&mut self, summary: &StepSummary) {
+    pub fn record_step_result(&mut self, has_player_output: bool) {
         let history = &mut self.output_history[self.running_trigger as usize];
-        *history = *history << 1 | u16::from(summary.has_player_output);
+        *history = *history << 1 | u16::from(has_player_output);
     }
 
     /// Records the CPU time of the finished step. Returns whether there is a new report of an overload.
@@ -141,7 +144,7 @@ impl Sequencer {
             self.appended_wall_time,
             &metadata.header,
             &metadata.status,
-            metadata.unopened_ports.is_empty(),
+            metadata.is_ready(),
         )
     }
 
@@ -182,23 +185,19 @@ impl Replica {
     /// Appends the next record if one is due. Only one step runs at a time, because the clock sample
     /// depends on the timers that the preceding step has set.
     pub(super) fn append_record<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if !self.execution.is_idle() || self.execution.metadata.status.exit_status.is_some() {
+        let is_signal_deferred = self.defer_signal(context.now);
+        if !self.node.can_append_record() {
             return;
         }
         self.apply_backlog_limits(context.now);
-        let trigger = match self.get_role() {
-            Role::Primary if !self.is_paused(context.now) => self.find_trigger(context),
-            Role::Backup if self.is_takeover_step_due(context) => Some(Trigger::Timer),
-            _ => None,
-        };
-        let Some(trigger) = trigger else { return };
-        if self.get_role() == Role::Backup {
-            // The claim must not delay the tick after the takeover step.
-            let stops_at = self.clock.get_stop_time().max(context.now + CLOCK_PAUSE_TIMEOUT);
-            self.clock.set_stop_time(context.now, stops_at);
+        if self.is_paused(context.now) || self.holds.is_suspending_process() {
+            return;
         }
+        if self.node.needs_memory_scan() {
+            self.sequencer.digest_schedule.request_digest(context.now);
+        }
+        let Some(trigger) = self.find_trigger(context, is_signal_deferred) else { return };
 
-        let is_signal_deferred = self.is_signal_deferred();
         let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
         let time_limit = metadata.status.get_time_limit();
         sequencer.appended_wall_time = context.environment.get_wall_time();
@@ -208,10 +207,12 @@ impl Replica {
         self.clock.record_computation(metadata.status.measurement.cpu_nanoseconds);
         let header =
             self.clock.sample_header(context.now, sequencer.appended_wall_time, time_limit);
+        self.holds.record_submission(header);
         sequencer.running_time = header.time;
         sequencer.preceding_timer = metadata.status.next_timer;
         sequencer.buffer.clear();
         let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
+        let mut has_file = false;
         if let Some(seed) = sequencer.start_seed.take() {
             writer.write_event(&Event::Start {
                 program: Box::new((*metadata.program).clone()),
@@ -219,15 +220,22 @@ impl Replica {
             });
             writer.write_event(&Event::MachineVersion(MachineVersion::CURRENT));
             writer.write_event(&Event::Destinations(self.descriptor.destinations.clone()));
+            if self.descriptor.is_recorded {
+                writer.write_event(&Event::Recording);
+            }
+            if metadata.program.agones.is_some() {
+                writer.write_event(&create_identity_event(&self.descriptor));
+            }
         } else {
-            sequencer.files.write_result(metadata, &mut writer);
-            if !metadata.unopened_ports.is_empty() {
+            has_file = sequencer.files.write_result(metadata, &mut writer);
+            if !metadata.is_ready() {
                 writer.write_event(&Event::StartUp);
             }
             metadata.status.measurement.take_events().for_each(|event| writer.write_event(&event));
             if !is_signal_deferred {
                 sequencer.signals.write_next_signal(&metadata.signals, &mut writer);
             }
+            sequencer.sdk_update.write_update(metadata, &mut writer);
             self.sessions.write_pending_events(&mut writer);
             let is_own_step = trigger == Trigger::MemoryDigest;
             if sequencer.digest_schedule.record_step(
@@ -243,14 +251,14 @@ impl Replica {
 
         // Log ahead: if the step is likely to have output, the backup runs it at the same time. A digest
         // would otherwise reach it with the next tick, and delay that.
-        if let Some(backup) = self.role.get_backup_progress_mut()
-            && (sequencer.is_output_likely(trigger)
-                || trigger == Trigger::MemoryDigest
-                || metadata.status.has_unfinished_slices)
-        {
-            backup.request_flush();
+        let is_urgent = sequencer.is_output_likely(trigger)
+            || trigger == Trigger::MemoryDigest
+            || metadata.status.has_unfinished_slices;
+        match has_file {
+            true => self.node.append_file_record(&sequencer.buffer),
+            false => self.node.append_record(&sequencer.buffer, is_urgent),
         }
-        self.log.push_record(&sequencer.buffer);
+        self.node.record_submission();
         self.execution.submit_record(context.now, &sequencer.buffer, context.environment);
         sequencer.buffer.clear();
         sequencer.buffer.shrink_to(16 << 10);
@@ -265,28 +273,23 @@ impl Replica {
 
     fn plan_output_deferral(&self) -> Option<OutputDeferral> {
         let sequencer = &self.sequencer;
-        if self.role.get_backup_progress().is_none() || !self.stage.is_stable() {
+        if sequencer.running_trigger != Trigger::Input
+            || sequencer.is_output_likely(Trigger::Input)
+            || !self.is_protected()
+        {
             return None;
         }
-        let includes_effects = sequencer.is_output_likely(sequencer.running_trigger);
-        let other_deadline = match (sequencer.running_trigger, includes_effects) {
-            (Trigger::Input, false) => {
-                sequencer.preceding_timer.map(|timer| self.clock.get_due_time(timer))
-            }
-            // The backup is running the step, and no update can leave before its acknowledgement.
-            (Trigger::Timer, true) => Some(sequencer.appended_at + MAX_UPDATE_DEFERRAL),
-            _ => return None,
-        };
+        let timer_due_at = sequencer.preceding_timer.map(|timer| self.clock.get_due_time(timer));
         let deadline =
-            other_deadline.into_iter().fold(sequencer.get_next_input_time(), HostTime::min);
+            timer_due_at.into_iter().fold(sequencer.get_next_input_time(), HostTime::min);
         let time = sequencer.running_time;
         let delay = (deadline - self.clock.get_due_time(time)).saturating_sub(DEFERRAL_TOLERANCE);
-        Some(OutputDeferral { deadline, horizon: time + delay, includes_effects })
+        Some(OutputDeferral { deadline, horizon: time + delay })
     }
 
     /// Returns the interval between the ticks of a primary, if it is constant.
     pub fn get_tick_interval(&self) -> Option<Duration> {
-        self.sequencer.aligner.get_interval().filter(|_| self.get_role() == Role::Primary)
+        self.sequencer.aligner.get_interval().filter(|_| self.active_epoch.is_some())
     }
 
     /// Makes the ticks of a primary converge on `phase` within 50 ticks, or leaves them as they are.
@@ -298,7 +301,7 @@ impl Replica {
     /// that reads player packets before each deadline, and at each multiple of an interval below
     /// [`MAX_INPUT_POLL_INTERVAL`], adds no latency of its own to an answer.
     pub fn get_input_poll_interval(&self) -> Duration {
-        if self.get_role() != Role::Primary || !self.execution.metadata.status.wakes_on_input {
+        if self.active_epoch.is_none() || !self.execution.metadata.status.wakes_on_input {
             MAX_INPUT_POLL_INTERVAL
         } else {
             self.sequencer.get_batch_window()
@@ -315,55 +318,44 @@ impl Replica {
             && !status.wakes_on_input
     }
 
-    /// Returns whether a backup that has sent its claim runs its overdue timer, so that the first update
-    /// is verified when the claim is decided. It is one step, since a backup accepts no inputs.
-    fn is_takeover_step_due<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
-        let status = &self.execution.metadata.status;
-        self.stage.get_nominee().is_some()
-            && self.stage.get_sealed_step() == Some(self.execution.submitted_step)
-            && status.file_request.is_none()
-            && (status.next_timer.and_then(|timer| self.clock.find_due_time(timer)))
-                .is_some_and(|due_at| context.is_due(due_at))
-    }
-
     /// Lets the clocks of a primary run only while it can serve its players. A distant timer would otherwise
     /// let them run through a freeze.
     pub(super) fn update_clock_stop_time(&mut self, now: HostTime) {
-        if self.get_role() != Role::Primary {
-            return;
-        }
-        let stops_at = if self.is_paused(now) || self.execution.is_blocked {
-            self.clock.get_stop_time().min(now + CLOCK_PAUSE_TIMEOUT)
+        let stops_at = if self.is_loading() {
+            HostTime(u64::MAX)
+        } else if self.is_paused(now) || self.execution.is_blocked || !self.is_protected() {
+            let timer = self.execution.metadata.status.next_timer;
+            let has_tick = !self.execution.is_idle()
+                || timer.is_some_and(|it| self.clock.get_due_time(it) <= now + CLOCK_PAUSE_TIMEOUT);
+            let timeout = if has_tick { CLOCK_PAUSE_TIMEOUT } else { IDLE_CLOCK_PAUSE_TIMEOUT };
+            self.clock.get_stop_time().min(now + timeout)
         } else {
-            let backup = self.role.get_peer();
-            backup.map_or(HostTime(u64::MAX), |backup| backup.heard_at + CLOCK_SILENCE_TIMEOUT)
+            now + CLOCK_SILENCE_TIMEOUT
         };
         self.clock.set_stop_time(now, stops_at);
         self.sessions.set_frozen(stops_at <= now);
     }
 
+    /// Returns whether the program of a new match runs alone, since it needs no follower yet.
+    fn is_loading(&self) -> bool {
+        self.is_starting() && self.start_stage == StartStage::Loading
+    }
+
     fn is_paused(&self, now: HostTime) -> bool {
-        if self.execution.get_held_byte_count() >= MAX_HELD_BYTES {
-            return true;
-        }
-        if self.role.get_peer().is_none() && !self.has_listened() && self.stage.is_stable() {
-            return false;
-        }
-        self.is_suspended_for_snapshot()
-            || self.is_unsure_of_role()
-            || self.is_fenced()
-            || (self.role.get_backup_progress())
-                .is_some_and(|backup| backup.count_missing_bytes(&self.log) >= MAX_HELD_BYTES)
-            || self.execution.find_oldest_held_step().is_some_and(|held| {
-                now - held.finished_at >= MAX_HOLD_TIME && !self.should_continue_overrun()
-            })
+        let oldest_held_step =
+            self.execution.find_oldest_held_step().filter(|_| !self.is_loading());
+        self.execution.get_held_byte_count() >= MAX_HELD_BYTES
+            || self.transfers.is_suspending_process()
+            || (self.execution.is_idle() && !self.node.can_append_record())
+            || oldest_held_step.is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
     }
 
     fn find_trigger<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
+        is_signal_deferred: bool,
     ) -> Option<Trigger> {
-        let is_signal_deferred = self.is_signal_deferred();
+        let is_starting = self.is_starting();
         let (sequencer, metadata) = (&mut self.sequencer, &self.execution.metadata);
         if metadata.status.file_request.is_some() {
             return sequencer.files.poll_result(context, metadata).then_some(Trigger::Other);
@@ -376,16 +368,14 @@ impl Replica {
         }
         if sequencer.start_seed.is_some()
             || (sequencer.signals.has_undelivered_signal(&metadata.signals) && !is_signal_deferred)
+            || sequencer.sdk_update.has_update(metadata)
             || metadata.status.wants_clock_sample
         {
             return Some(Trigger::Other);
         }
-        // The next tick commits only after the backup has run every slice before it.
-        let backup = self.role.get_backup_progress();
+        // The next tick commits only after a follower has run every slice before it.
         if metadata.status.has_unfinished_slices
-            && backup.is_none_or(|it| {
-                it.get_executed_step().map(Step::get_next) >= Some(metadata.status.step)
-            })
+            && (is_starting || metadata.committed_step.get_next() >= metadata.status.step)
         {
             return Some(Trigger::Other);
         }
@@ -418,14 +408,9 @@ mod tests {
         let mut sequencer =
             Sequencer { running_trigger: Trigger::Input, ..Sequencer::new(HostTime(0), &[]) };
         for (has_player_output, expected_microseconds) in [(true, 500), (false, 3_200)] {
-            let summary = StepSummary {
-                has_player_output,
-                has_changed_status: false,
-                has_just_exited: false,
-            };
             for _ in 0..100_000 {
                 sequencer.appended_at = sequencer.get_next_input_time();
-                sequencer.record_step_result(&summary);
+                sequencer.record_step_result(has_player_output);
             }
             let window = sequencer.get_next_input_time() - sequencer.appended_at;
             assert_eq!(window, Duration::from_micros(expected_microseconds));

@@ -8,6 +8,8 @@ use understudy_protocol::ids::{SignalId, Step};
 use understudy_protocol::log::{Event, Record, RecordWriter};
 use understudy_protocol::time::{GuestTime, HostTime};
 
+use super::Replica;
+
 /// The bound on remembered signals. The oldest is dropped, and a further signal is refused while that
 /// one is younger than [`SIGNAL_RETENTION`]. The signals of a stop are never dropped or refused.
 pub const MAX_SIGNAL_COUNT: usize = 1_024;
@@ -26,7 +28,7 @@ pub struct SignalCommand {
 
 impl SignalCommand {
     /// The SIGTERM that all requests to stop a match share.
-    pub const TERMINATE: Self = Self { id: SignalId(0), number: 15 };
+    pub const TERMINATE: Self = Self { id: SignalId::STOP, number: 15 };
     /// The SIGKILL that all requests to stop a match share.
     pub const KILL: Self = Self { id: SignalId(1), number: 9 };
 }
@@ -40,7 +42,7 @@ fn is_stop_signal(id: SignalId) -> bool {
 pub enum SignalState {
     /// A failover could still lose it, so the caller repeats the command.
     Pending,
-    /// Both members have run the step that delivered it.
+    /// The step that delivered it is committed.
     Committed,
     /// It was not accepted, because of [`MAX_SIGNAL_COUNT`].
     Refused,
@@ -134,6 +136,47 @@ impl SignalQueue {
             writer.write_event(&Event::SignalId(command.id));
             writer.write_event(&Event::Signal(command.number));
         }
+    }
+}
+
+impl Replica {
+    /// Queues `command`, unless it is a retry. Returns `None` if this replica is not the active primary.
+    pub fn request_signal(&mut self, now: HostTime, command: SignalCommand) -> Option<SignalState> {
+        self.active_epoch?;
+        let metadata = &self.execution.metadata;
+        if let Some(step) = metadata.signals.find_step(command.id) {
+            let is_committed = step <= metadata.committed_step;
+            return Some(if is_committed { SignalState::Committed } else { SignalState::Pending });
+        }
+        let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
+        Some(self.sequencer.signals.push_signal(now, command, &metadata.signals, is_retained))
+    }
+
+    /// Returns a lower bound on the time since the program received the SIGTERM of a stop, or zero.
+    /// It excludes freezes, in which the clocks of the match stand still.
+    pub fn get_stop_age(&self, now: HostTime) -> Duration {
+        let metadata = &self.execution.metadata;
+        let match_time = match self.active_epoch {
+            Some(_) => self.clock.get_time(now, None),
+            None => self.replay.estimate_clock(now, metadata.header).match_time,
+        };
+        let guest_time = metadata.signals.find_time(SignalCommand::TERMINATE.id);
+        (self.execution.stop_signaled_at.zip(guest_time))
+            .map_or(Duration::ZERO, |(host_time, guest_time)| {
+                (now - host_time).min(match_time - guest_time)
+            })
+    }
+
+    /// Returns whether the next signal waits for answers of a commit quorum, and asks for them. A primary runs
+    /// a few steps after it has lost that quorum, and a stop would make the effects of a signal in them final.
+    pub(super) fn defer_signal(&mut self, now: HostTime) -> bool {
+        let requested_at =
+            self.sequencer.signals.find_request_time(&self.execution.metadata.signals);
+        let is_deferred = requested_at.is_some_and(|time| !self.node.is_confirmed_since(time));
+        if is_deferred {
+            self.node.request_answers(now);
+        }
+        is_deferred
     }
 }
 

@@ -22,14 +22,11 @@ impl Replica {
         self.sessions.set_host_limits(limits);
     }
 
-    /// Makes the sessions of a primary keep to the limits of its own host and of the followers that answer.
+    /// Makes the sessions of a primary keep to the limits of its own host and of the other members.
     pub(super) fn apply_backlog_limits(&mut self, now: HostTime) {
-        let Some(backup) = self.role.get_backup_progress() else { return };
-        let spares = self.spares.spares.iter().filter(|spare| spare.unresponsive_since.is_none());
-        let limits = (spares.filter_map(|spare| spare.get_progress()).chain([backup]))
-            .filter_map(|follower| follower.get_acknowledgement()?.backlog_limits)
-            .chain(self.sessions.get_host_limits())
-            .reduce(BacklogLimits::intersect_limits);
+        let limits = (self.sessions.get_host_limits().into_iter())
+            .fold(self.node.get_backlog_limits(), BacklogLimits::intersect_limits);
+        let limits = Some(limits).filter(|limits| *limits != BacklogLimits::UNLIMITED);
         self.sessions.set_backlog_limits(now, limits);
     }
 
@@ -42,9 +39,6 @@ impl Replica {
         self.execution.trim_queues();
         self.sessions.trim_queues();
         self.sequencer.free_buffer();
-        self.log.trim_capacity();
-        if let Some(replay) = self.role.get_replay_mut() {
-            replay.receiver.queue.trim_capacity();
-        }
+        self.node.trim_capacity();
     }
 }

@@ -19,7 +19,7 @@ use understudy_protocol::queue::trim_queue;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::WallTime;
-use understudy_protocol::token::{MatchKeys, TokenClaims};
+use understudy_protocol::token::{MatchKeys, TokenClaims, TokenSecret};
 
 use super::ended::EndedSessions;
 
@@ -81,9 +81,12 @@ impl Admission {
         }
     }
 
+    pub(super) fn derive_secret(&self, identity: &SessionIdentity) -> TokenSecret {
+        self.keys.derive_token_secret(&self.match_name, &identity.claims)
+    }
+
     pub(super) fn derive_key(&self, identity: &SessionIdentity) -> SessionKey {
-        let secret = self.keys.derive_token_secret(&self.match_name, &identity.claims);
-        SessionKey::derive_key(&secret, &identity.salt)
+        SessionKey::derive_key(&self.derive_secret(identity), &identity.salt)
     }
 
     /// Returns the proof that the player receives at `ip`. It omits the port and the epoch, so a

@@ -6,7 +6,6 @@ use std::time::Duration;
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::player::CloseReason;
-use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::player::stream::{ACKNOWLEDGEMENT_DELAY, Frame};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::HostTime;
@@ -49,7 +48,8 @@ pub enum Urgency {
 /// The events that wait to be logged. Each queue holds a session at most once.
 #[derive(Debug, Default)]
 pub(super) struct PendingEvents {
-    joins: Vec<(PlayerIndex, Port, SessionIdentity)>,
+    /// Each has the identity as it is logged.
+    joins: Vec<(PlayerIndex, Port, Vec<u8>)>,
     input_players: VecDeque<PlayerIndex>,
     /// Whether the gateway is among `input_players`. Its inputs answer requests of the program, so they
     /// are not collected for a tick.
@@ -68,7 +68,7 @@ pub(super) struct PendingEvents {
 }
 
 impl PendingEvents {
-    pub(super) fn add_join(&mut self, player: PlayerIndex, port: Port, identity: SessionIdentity) {
+    pub(super) fn add_join(&mut self, player: PlayerIndex, port: Port, identity: Vec<u8>) {
         self.joins.push((player, port, identity));
     }
 
@@ -164,7 +164,7 @@ impl PlayerSessions {
     /// Appends at most 1 MiB of waiting events to a record. That record must then be executed.
     pub fn write_pending_events(&mut self, writer: &mut RecordWriter<'_>) {
         for (player, port, identity) in self.events.joins.drain(..) {
-            writer.write_event(&Event::Join { player, port, identity: &identity.encode_bytes() });
+            writer.write_event(&Event::Join { player, port, identity: &identity });
         }
         self.write_inputs(writer);
         for player in self.events.refusing_players.drain(..) {

@@ -15,14 +15,17 @@ mod link;
 mod packet_size;
 mod reachability;
 mod receive;
+mod redirect;
 mod replicated;
 mod schedule;
+mod sources;
+mod state_encoding;
 mod table;
 #[cfg(test)]
 mod tests;
 mod transmit;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use understudy_protocol::backlog::BacklogLimits;
@@ -33,6 +36,7 @@ use understudy_protocol::output::StepOutput;
 pub use understudy_protocol::player::Route;
 use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::source::SourceId;
 use understudy_protocol::player::{CloseReason, SessionId};
 use understudy_protocol::program::{ExitStatus, Transport};
 use understudy_protocol::queue::trim_queue;
@@ -50,6 +54,7 @@ use self::link::Link;
 use self::reachability::ReachabilityMonitor;
 use self::replicated::{Change, ReplicatedState};
 use self::schedule::Schedule;
+pub use self::state_encoding::{DecodedState, StateEncoder};
 use self::table::PlayerTable;
 use crate::authority::CommittedStep;
 
@@ -98,6 +103,8 @@ struct PrimaryState {
     /// whose held output is too large.
     held_changes: VecDeque<(Step, PlayerIndex, Change)>,
     next_player: PlayerIndex,
+    /// The source of each link that has one, also before its join is logged.
+    source_ids: BTreeMap<PlayerIndex, SourceId>,
     /// Whether the exit of the program has been applied to the links.
     has_ended: bool,
     /// No record follows the exit, so these ends are not logged. A successor ends the sessions again.
@@ -131,6 +138,8 @@ pub struct PlayerSessions {
     input_windows: InputWindows,
     schedule: Schedule,
     reachability: ReachabilityMonitor,
+    /// The players that this standby has yet to tell the route. Each advance of the replica empties it.
+    redirected_players: Vec<PlayerIndex>,
     /// Empty between calls; it keeps its allocation.
     scratch_players: Vec<PlayerIndex>,
 }
@@ -160,6 +169,7 @@ impl PlayerSessions {
             input_windows: InputWindows::default(),
             schedule: Schedule::default(),
             reachability: ReachabilityMonitor::default(),
+            redirected_players: Vec::new(),
             scratch_players: Vec::new(),
         }
     }
@@ -202,24 +212,22 @@ impl PlayerSessions {
         Ok(effects)
     }
 
-    /// Returns the replicated state after the last applied step, and the address of the gateway. A gateway
-    /// that pauses tells a new replica nothing, and has no time to search for the match afterwards.
-    pub fn encode_state(&self) -> Vec<u8> {
-        let gateway_path = self.replicated.get_gateway().and_then(|it| self.links.get(it)?.address);
-        self.replicated.encode_bytes(gateway_path.map(|path| path.remote_address))
-    }
-
     /// Replaces the replicated state by `state`, which was encoded after `step`, and returns to
     /// standby. What is known about the addresses and positions of players is kept.
     pub fn restore_state(&mut self, state: &[u8], step: Step) -> Result<(), SessionError> {
-        let (replicated, gateway_address) = ReplicatedState::decode_bytes(state)?;
+        self.restore_decoded_state(DecodedState::decode_bytes(state)?, step);
+        Ok(())
+    }
+
+    /// Like [`Self::restore_state`], in a time that does not depend on the backlog.
+    pub fn restore_decoded_state(&mut self, state: DecodedState, step: Step) {
+        let DecodedState { replicated, gateway_address } = state;
         self.replicated = replicated;
         self.applied_step = step;
         self.enter_standby();
         if let Some(link) = self.replicated.get_gateway().and_then(|it| self.links.get_mut(it)) {
             link.address = link.address.or(gateway_address.map(Into::into));
         }
-        Ok(())
     }
 
     /// Stops serving the players. What is known about their addresses and positions is kept.
@@ -262,6 +270,7 @@ impl PlayerSessions {
                 activation_epoch: epoch,
                 held_changes,
                 next_player: self.replicated.get_next_player(),
+                source_ids: self.replicated.source_ids.clone(),
                 has_ended: false,
                 sessions_ended_after_exit: EndedSessions::default(),
             });
@@ -270,7 +279,8 @@ impl PlayerSessions {
         self.release_committed_changes();
     }
 
-    /// Sets the addresses that players learn. A route is sent only in its own epoch.
+    /// Sets the addresses that players learn. A primary sends a route only in its own epoch, and a standby
+    /// only to players of an earlier one.
     pub fn set_route(&mut self, route: Route) {
         if self.route.replace(route) != Some(route) && self.primary.is_some() {
             self.start_announcement();
@@ -316,9 +326,10 @@ impl PlayerSessions {
     }
 
     /// Returns whether most players have told this standby, for long enough, that they cannot hear
-    /// the primary, or whether gateways have long tried to join it without an answer.
-    pub fn is_primary_unreachable(&self, now: HostTime) -> bool {
-        self.primary.is_none() && self.reachability.is_primary_unreachable(now)
+    /// the primary, or whether gateways have long tried to join it without an answer. One report of
+    /// those players must have arrived after `since`.
+    pub fn is_primary_unreachable(&self, now: HostTime, since: HostTime) -> bool {
+        self.primary.is_none() && self.reachability.is_primary_unreachable(now, since)
     }
 
     /// Releases the capacity that a stall has left. Stream buffers do so by themselves.
@@ -448,6 +459,9 @@ impl PlayerSessions {
         let link = self.links.remove(player)?;
         self.players_by_session.remove(&link.key.get_session_id());
         self.schedule.remove_timer(player);
+        if let Some(primary) = &mut self.primary {
+            primary.source_ids.remove(&player);
+        }
         self.admission.remove_session(&link.identity);
         Some(link)
     }

@@ -249,8 +249,8 @@ impl ReachabilityMonitor {
         self.unreachable_until = if has_majority { last_at + REPORT_LIFETIME } else { now };
     }
 
-    pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
-        now < self.unreachable_until
+    pub(super) fn is_primary_unreachable(&self, now: HostTime, since: HostTime) -> bool {
+        now.max(since + REPORT_LIFETIME) < self.unreachable_until
             || (self.ended_session.as_ref().and_then(|session| session.report))
                 .is_some_and(|report| now < report.expires_at && report.is_conclusive(1))
             || self.player_joins.is_some_and(|(.., JoinSeries { first_at, last_at })| {

@@ -8,6 +8,7 @@ use understudy_protocol::player::message::{
     Challenge, Close, JOIN_PACKET_BYTES, JoinCookie, JoinRequest, decode_client_data,
 };
 use understudy_protocol::player::packet::{PacketHeader, PacketType, SessionIdentity};
+use understudy_protocol::player::source::encode_logged_identity;
 use understudy_protocol::player::stream::StreamSender;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::Transport;
@@ -78,9 +79,18 @@ impl PlayerSessions {
         request: JoinRequest,
     ) -> Option<ReplyBody> {
         let refusal = match request {
-            JoinRequest::Create { port, .. } => {
+            JoinRequest::Create { port, source_id, .. } => {
                 let count_half_closed = || self.count_half_closed_sessions(&identity.claims);
-                self.admission.find_refusal(wall_time, &identity.claims, port, count_half_closed)
+                let refusal = self.admission.find_refusal(
+                    wall_time,
+                    &identity.claims,
+                    port,
+                    count_half_closed,
+                );
+                refusal.filter(|reason| {
+                    !matches!(reason, CloseReason::SessionLimit | CloseReason::MatchFull)
+                        || !self.replaces_session(identity.claims.player_id, source_id)
+                })
             }
             JoinRequest::Query => None,
         };
@@ -121,7 +131,7 @@ impl PlayerSessions {
             return Some(ReplyBody::Close(close.clone()));
         }
         // A session that is forgotten may have been cut, which `MatchEnded` would deny.
-        let JoinRequest::Create { port, cookie } = request else {
+        let JoinRequest::Create { port, cookie, source_id } = request else {
             return refuse_join(CloseReason::UnknownSession);
         };
         if let Some(status) = &self.exit_status {
@@ -145,7 +155,10 @@ impl PlayerSessions {
         }
         let player = primary.next_player;
         primary.next_player = player.get_next();
-        self.events.add_join(player, port, identity);
+        self.events.add_join(player, port, encode_logged_identity(&identity, source_id));
+        if let Some(source_id) = source_id {
+            self.assign_source(player, identity.claims.player_id, source_id);
+        }
         self.add_link(player, identity, port.transport);
         let link = self.links.get_mut(player)?;
         link.address = Some(source);
@@ -208,6 +221,8 @@ impl PlayerSessions {
 
         let Some(primary) = &self.primary else {
             let (status, data) = content.filter(|_| is_newest)?;
+            self.queue_redirect(player, source, header.epoch);
+            let link = self.links.get_mut(player)?;
             let position = data.acknowledgement;
             link.updates = StreamSender::new(position.received_offset, position.consumed_offset);
             // A primary replaces a gateway that cannot hear it, so its silence asks for no takeover.

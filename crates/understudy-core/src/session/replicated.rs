@@ -1,5 +1,6 @@
 //! The session state that is a function of the executed steps alone.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{Output, StepOutput};
 use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::source::{SourceId, decode_logged_identity};
 use understudy_protocol::player::stream::{
     FRAME_PREFIX_BYTES, Frame, StreamBuffer, WINDOW_UPDATE_BYTES,
 };
@@ -107,9 +109,6 @@ pub(super) struct PlayerState {
     /// a window of them, and usually so few that they are stored inline.
     unconsumed_lengths: SmallVec<[u16; 8]>,
     pub(super) is_input_ended: bool,
-    /// The updates whose acknowledgement is not logged. A player is disconnected at
-    /// `MAX_UNACKNOWLEDGED_UPDATE_BYTES`.
-    pub(super) updates: StreamBuffer,
     acknowledged_update_count: u64,
     acknowledged_byte_count: u64,
     is_update_ended: bool,
@@ -119,6 +118,10 @@ pub(super) struct PlayerState {
     has_program_accepted: bool,
     awaited_offset: u64,
     pub(super) failed_checks: FailedChecks,
+    /// The updates whose acknowledgement is not logged. A player is disconnected at
+    /// `MAX_UNACKNOWLEDGED_UPDATE_BYTES`. It is the last field, which [`super::StateEncoder`] appends.
+    #[serde(skip_serializing)]
+    pub(super) updates: StreamBuffer,
 }
 
 impl PlayerState {
@@ -276,12 +279,16 @@ impl PlayerState {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct ReplicatedState {
     next_player: PlayerIndex,
+    /// [`super::StateEncoder`] appends them to the other fields.
+    #[serde(skip)]
     players: PlayerTable<PlayerState>,
     /// The one of `players` that is the gateway.
     gateway: Option<PlayerIndex>,
     /// The latest gateway whose session has ended, if it was idle or too slow.
     pub(super) unresponsive_gateway: Option<AgentId>,
     ended_sessions: EndedSessions,
+    /// The source of each of `players` that has one.
+    pub(super) source_ids: BTreeMap<PlayerIndex, SourceId>,
     /// The content of the latest [`Event::MemoryPressure`].
     pub(super) has_memory_pressure: bool,
     /// The total length of the updates of `players`.
@@ -293,9 +300,14 @@ pub(super) struct ReplicatedState {
 }
 
 impl ReplicatedState {
-    /// Encodes the state, and the address of the gateway as this replica knows it.
-    pub(super) fn encode_bytes(&self, gateway_address: Option<SocketAddr>) -> Vec<u8> {
-        encode_value(&(STATE_FORMAT_VERSION, gateway_address, self))
+    /// Encodes all but the entries of `players`, and the address of the gateway as this replica knows it.
+    pub(super) fn encode_header(&self, gateway_address: Option<SocketAddr>) -> Vec<u8> {
+        encode_value(&(
+            STATE_FORMAT_VERSION,
+            gateway_address,
+            self,
+            self.players.get_values().len(),
+        ))
     }
 
     pub(super) fn decode_bytes(bytes: &[u8]) -> Result<(Self, Option<SocketAddr>), SessionError> {
@@ -306,7 +318,8 @@ impl ReplicatedState {
                 actual,
             });
         }
-        let (gateway_address, mut decoded): (_, Self) = decode_value(bytes)?;
+        let ((gateway_address, mut decoded), players): ((_, Self), _) = decode_prefix(bytes)?;
+        decoded.players = decode_value(players)?;
         for (player, state) in decoded.iterate_players(PlayerIndex(0)) {
             if player >= decoded.next_player || !state.has_valid_counters() {
                 let problem = "its index or one of its counters is out of range";
@@ -436,13 +449,14 @@ impl ReplicatedState {
         match event {
             Event::Join { player, port, identity } => {
                 let is_next = player == self.next_player && player.0 < u32::MAX;
-                let identity = SessionIdentity::decode_bytes(identity).filter(|_| is_next).ok_or(
-                    SessionError::Inconsistent {
+                let (identity, source_id) = decode_logged_identity(identity)
+                    .filter(|_| is_next)
+                    .ok_or(SessionError::Inconsistent {
                         player,
                         problem: "the join is out of order or has a malformed identity",
-                    },
-                )?;
+                    })?;
                 self.next_player = player.get_next();
+                self.source_ids.extend(source_id.map(|id| (player, id)));
                 if identity.is_gateway() {
                     self.gateway = Some(player);
                 }
@@ -462,6 +476,7 @@ impl ReplicatedState {
                         matches!(close.reason, CloseReason::IdleTimeout | CloseReason::TooSlow)
                     });
                 }
+                self.source_ids.remove(&player);
                 self.ended_sessions.add_session(identity, close.clone());
                 return Ok(Some((player, Change::End(Box::new(close)))));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::prefetch::prefetch_value;
 
@@ -107,12 +107,6 @@ impl<T> PlayerTable<T> {
     ) -> impl Iterator<Item = (PlayerIndex, &T)> {
         let (Ok(position) | Err(position)) = self.search_index(first_player);
         self.index[position..].iter().map(|&(player, slot)| (player, &self.values[slot as usize]))
-    }
-}
-
-impl<T: Serialize> Serialize for PlayerTable<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.iterate_from(PlayerIndex(0)))
     }
 }
 

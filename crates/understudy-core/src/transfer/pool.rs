@@ -7,16 +7,20 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
 use understudy_protocol::time::HostTime;
 
-use crate::replica::{MAX_REFRESH_INTERVAL, Replica, Role, TransferKind};
+use super::kind::TransferKind;
+
+/// The longest interval between two staging passes of a match.
+pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(16);
 
 /// Staged pages that no member has refreshed for this long are dropped. Their primary has chosen another host.
 const STAGED_LIFETIME: Duration = MAX_REFRESH_INTERVAL.saturating_mul(3);
 
-/// The lifetime of the pages of a retired spare and of an abandoned transfer.
-const UNSTAGED_LIFETIME: Duration = Duration::from_secs(5);
+/// The lifetime of the pages of a retired or discarded process, and of an abandoned transfer.
+pub(crate) const UNSTAGED_LIFETIME: Duration = Duration::from_secs(5);
 
-/// A transfer that has not advanced for this long loses the pages to one of the other member.
-const WRITER_IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+/// The identifier of one transfer. A copy can take several.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransferId(pub u64);
 
 /// A transfer, as its target sees it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,26 +29,18 @@ pub struct IncomingTransfer {
     pub match_id: MatchId,
     /// The epoch of the sender.
     pub epoch: Epoch,
-    /// The `replica` of the request.
-    pub id: ReplicaId,
-    /// The `kind` of the request.
+    /// It differs between all transfers.
+    pub id: TransferId,
+    /// It grows with each transfer of the sender.
+    pub sequence: u64,
+    /// The purpose.
     pub kind: TransferKind,
-    /// The `replaced` of the request.
+    /// The replica on the target that loads the snapshot in place. Otherwise a snapshot creates a learner.
     pub replaced: Option<ReplicaId>,
-    /// The `is_incremental` of the request.
+    /// Whether the target probably holds most pages.
     pub is_incremental: bool,
-}
-
-impl IncomingTransfer {
-    /// Returns whether a new process should replace that of `replica`, which has retired. That one would
-    /// accept no pages before the end of its step, and the sender does not rely on its pages.
-    pub fn should_discard_process(&self, replica: &Replica) -> bool {
-        self.kind == TransferKind::Foreground
-            && !self.is_incremental
-            && self.replaced == Some(replica.get_id())
-            && replica.get_completion().is_some()
-            && replica.is_running_step()
-    }
+    /// Whether the command that starts the match may still wait for it.
+    pub is_for_new_match: bool,
 }
 
 /// Why a host does not accept a transfer.
@@ -56,62 +52,18 @@ pub enum Refusal {
     /// The host is being emptied, and the transfer is not a repair.
     #[error("the host is draining")]
     Draining,
-    /// A transfer of the other member is advancing, or has just created its candidate.
-    #[error("a transfer of the other member is using the pages")]
+    /// A later transfer of the sender has arrived first.
+    #[error("another transfer is using the pages")]
     Busy,
-    /// A member of an earlier epoch holds the pages, and has been told to read the record.
-    #[error("a former member has not retired yet")]
+    /// An earlier replica of the match has been told to leave. The target waits a moment before it says so.
+    #[error("a former replica has not retired yet")]
     Retiring,
-    /// The host has a spare that the sender does not know of, and can probably use without a copy.
-    #[error("the host already has the spare {0}")]
-    HasSpare(ReplicaId),
+    /// The replica to repair does not exist, or does not follow the sender.
+    #[error("the host has no follower of the sender")]
+    NoFollower,
     /// The host keeps no second spares, or lacks the memory or the CPU for one more.
     #[error("the host has no room for a second spare")]
-    NoRoom,
-}
-
-/// Checks `transfer` against the `replicas` of its match on this host, and retires the one that it
-/// replaces. The caller then waits until the process of that one is in the pool.
-pub fn check_replicas<'a>(
-    now: HostTime,
-    transfer: &IncomingTransfer,
-    is_draining: bool,
-    replicas: impl Iterator<Item = &'a mut Replica>,
-) -> Result<(), Refusal> {
-    if is_draining && transfer.kind != TransferKind::Foreground {
-        return Err(Refusal::Draining);
-    }
-    let mut replicas: Vec<_> = replicas.filter(|it| it.get_completion().is_none()).collect();
-    if let Some(epoch) = replicas.iter().map(|it| it.get_epoch()).find(|it| *it > transfer.epoch) {
-        return Err(Refusal::StaleEpoch(epoch));
-    }
-    if let Some(replaced) = replicas.iter_mut().find(|it| Some(it.get_id()) == transfer.replaced) {
-        // A candidate stays. The transfer then fills a new process, unless it would lose a race.
-        if replaced.is_awaiting_claim(now) {
-            return Err(Refusal::Busy);
-        }
-        replaced.yield_process();
-        return Ok(());
-    }
-    let is_former_member = |it: &&mut &mut Replica| {
-        it.get_peer().is_some() && it.get_epoch() < transfer.epoch && !it.has_process_failed()
-    };
-    if replicas.iter_mut().filter(|it| is_former_member(it)).any(|it| it.request_retirement(now)) {
-        return Err(Refusal::Retiring);
-    }
-    // A candidate of an earlier epoch may be the backup of the sender.
-    let is_usable = |it: &&&mut Replica| {
-        it.get_role() == Role::Spare
-            && !it.has_process_failed()
-            && (!it.is_candidate() || it.get_epoch() == transfer.epoch)
-    };
-    match replicas.iter().find(is_usable) {
-        // A dismissal in epoch 0 is final, so a spare of an earlier attempt must not be used.
-        Some(spare) if transfer.kind != TransferKind::Start => {
-            Err(Refusal::HasSpare(spare.get_id()))
-        }
-        _ => Ok(()),
-    }
+    NoCapacity,
 }
 
 #[derive(Debug)]
@@ -119,7 +71,9 @@ struct Entry<P> {
     process: P,
     /// The latest epoch of a member that has written to the process.
     epoch: Epoch,
-    writer: Option<(ReplicaId, TransferKind)>,
+    /// The sequence number of that transfer.
+    sequence: u64,
+    writer: Option<(TransferId, TransferKind)>,
     /// When the writer last advanced, or when the last one ended.
     advanced_at: HostTime,
     is_staged: bool,
@@ -161,12 +115,13 @@ impl<P> ProcessPool<P> {
         if self.entries.get(&match_id).is_some_and(|entry| entry.writer.is_some()) {
             return Some(process);
         }
-        let entry = Entry { process, epoch, writer: None, advanced_at: now, is_staged: false };
+        let entry =
+            Entry { process, epoch, sequence: 0, writer: None, advanced_at: now, is_staged: false };
         self.entries.insert(match_id, entry).map(|entry| entry.process)
     }
 
-    /// Gives the process of the match to `transfer`. Any other writer is displaced, since it may be on
-    /// a silent host, unless players wait for it and it advances. Returns `None` if there is no process.
+    /// Gives the process of the match to `transfer`. An earlier writer is displaced.
+    /// Returns `None` if there is no process.
     pub fn acquire_process(
         &mut self,
         now: HostTime,
@@ -176,13 +131,11 @@ impl<P> ProcessPool<P> {
         if transfer.epoch < entry.epoch {
             return Err(Refusal::StaleEpoch(entry.epoch));
         }
-        if transfer.epoch == entry.epoch
-            && entry.has_urgent_writer()
-            && now - entry.advanced_at < WRITER_IDLE_TIMEOUT
-        {
+        // An epoch has one sender, which has given up its earlier transfers.
+        if (transfer.epoch, transfer.sequence) < (entry.epoch, entry.sequence) {
             return Err(Refusal::Busy);
         }
-        (entry.epoch, entry.advanced_at) = (transfer.epoch, now);
+        (entry.epoch, entry.sequence, entry.advanced_at) = (transfer.epoch, transfer.sequence, now);
         entry.writer = Some((transfer.id, transfer.kind));
         Ok(Some(&mut entry.process))
     }
@@ -269,7 +222,7 @@ mod tests {
     const MATCH_ID: MatchId = MatchId(1);
 
     fn create_transfer(id: u64, epoch: u64, kind: TransferKind) -> IncomingTransfer {
-        let (epoch, id) = (Epoch(epoch), ReplicaId(id));
+        let (epoch, id) = (Epoch(epoch), TransferId(id));
         IncomingTransfer {
             match_id: MATCH_ID,
             epoch,
@@ -277,6 +230,8 @@ mod tests {
             kind,
             replaced: None,
             is_incremental: false,
+            sequence: id.0,
+            is_for_new_match: false,
         }
     }
 
@@ -288,18 +243,17 @@ mod tests {
     }
 
     #[test]
-    fn only_an_advancing_repair_of_the_same_epoch_keeps_its_pages() {
+    fn only_a_later_transfer_takes_the_pages() {
         let cases = [
-            (Foreground, 2, Duration::ZERO, Some(Refusal::Busy)),
-            (Foreground, 2, WRITER_IDLE_TIMEOUT, None),
-            (Foreground, 3, Duration::ZERO, None),
-            (Background, 2, Duration::ZERO, None),
-            (Staging, 1, WRITER_IDLE_TIMEOUT, Some(Refusal::StaleEpoch(Epoch(2)))),
+            (1, 2, Some(Refusal::Busy)),
+            (3, 2, None),
+            (1, 3, None),
+            (3, 1, Some(Refusal::StaleEpoch(Epoch(2)))),
         ];
-        for (kind, epoch, idle_time, expected) in cases {
+        for (sequence, epoch, expected) in cases {
             let (first, second) =
-                (create_transfer(1, 2, kind), create_transfer(2, epoch, Foreground));
-            let (mut pool, now) = (create_pool(&first), HostTime(0) + idle_time);
+                (create_transfer(2, 2, Foreground), create_transfer(sequence, epoch, Background));
+            let (mut pool, now) = (create_pool(&first), HostTime(0));
             assert_eq!(pool.acquire_process(now, &second).err(), expected);
             assert_eq!(pool.use_process(now, &first).is_some(), expected.is_some());
             assert_eq!(pool.take_process(&second).is_some(), expected.is_none());

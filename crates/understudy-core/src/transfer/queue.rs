@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::time::HostTime;
 
-use crate::replica::{TransferKind, TransferRequest};
+use super::kind::TransferKind;
+use super::{IncomingTransfer, TransferId};
 
 /// The number of whole copies that a host sends at once, and also that of incremental ones, which thus
 /// never wait for a whole copy. More would only share the same link, and delay the largest matches.
@@ -27,11 +27,11 @@ pub struct TransferPriority(u32);
 impl TransferPriority {
     const SECOND_SPARE: Self = Self(0);
 
-    /// Returns the rank of `request`, for a match of `size_bytes`.
-    pub fn from_request(request: &TransferRequest, size_bytes: u64) -> Self {
-        match request.kind {
-            TransferKind::SecondSpare if !request.is_incremental => Self::SECOND_SPARE,
-            _ => Self::new(request.is_incremental, size_bytes),
+    /// Returns the rank of `transfer`, for a match of `size_bytes`.
+    pub fn from_transfer(transfer: &IncomingTransfer, size_bytes: u64) -> Self {
+        match transfer.kind {
+            TransferKind::SecondSpare if !transfer.is_incremental => Self::SECOND_SPARE,
+            _ => Self::new(transfer.is_incremental, size_bytes),
         }
     }
 
@@ -52,10 +52,10 @@ impl TransferPriority {
 #[derive(Debug)]
 pub struct TransferQueue<T> {
     /// Each with the time of its start.
-    running: Vec<(ReplicaId, TransferPriority, HostTime)>,
+    running: Vec<(TransferId, TransferPriority, HostTime)>,
     /// The lead of slow whole copies over fast ones. It must exceed what a pause of each end can add.
     slow_copy_count: usize,
-    waiting: BTreeMap<(TransferPriority, Reverse<u64>), (ReplicaId, T)>,
+    waiting: BTreeMap<(TransferPriority, Reverse<u64>), (TransferId, T)>,
     arrival_count: u64,
 }
 
@@ -67,13 +67,13 @@ impl<T> Default for TransferQueue<T> {
 
 impl<T> TransferQueue<T> {
     /// Adds a waiting transfer.
-    pub fn push_transfer(&mut self, id: ReplicaId, priority: TransferPriority, value: T) {
+    pub fn push_transfer(&mut self, id: TransferId, priority: TransferPriority, value: T) {
         self.arrival_count += 1;
         self.waiting.insert((priority, Reverse(self.arrival_count)), (id, value));
     }
 
     /// Removes a transfer that waits or runs.
-    pub fn remove_transfer(&mut self, now: HostTime, id: ReplicaId) {
+    pub fn remove_transfer(&mut self, now: HostTime, id: TransferId) {
         for (_, priority, started_at) in self.running.extract_if(.., |it| it.0 == id) {
             if now - started_at >= SLOW_COPY_DURATION {
                 self.slow_copy_count = (self.slow_copy_count + 1).min(4 * MAX_RUNNING_COUNT);
@@ -82,6 +82,12 @@ impl<T> TransferQueue<T> {
             }
         }
         self.waiting.retain(|_, (waiting_id, _)| *waiting_id != id);
+    }
+
+    /// Returns the share of the queued transfers that run, which is 1 if none waits.
+    pub fn compute_running_share(&self) -> f64 {
+        let running_count = self.running.len().max(1);
+        running_count as f64 / (running_count + self.waiting.len()) as f64
     }
 
     /// Returns the value of a transfer that starts now. The driver calls it after each change.
@@ -117,18 +123,18 @@ mod tests {
         let transfers = [(false, 5), (false, 7), (false, 64), (true, 1), (false, 6)];
         for (index, (is_incremental, size_bytes)) in transfers.into_iter().enumerate() {
             let priority = TransferPriority::new(is_incremental, size_bytes);
-            queue.push_transfer(ReplicaId(index as u64), priority, index);
+            queue.push_transfer(TransferId(index as u64), priority, index);
         }
         assert_eq!(
             std::iter::from_fn(|| queue.poll_start(HostTime(0))).collect::<Vec<_>>(),
             [3, 2, 0]
         );
-        queue.remove_transfer(HostTime(0), ReplicaId(1));
+        queue.remove_transfer(HostTime(0), TransferId(1));
         assert_eq!(queue.poll_start(HostTime(0)), None);
-        queue.remove_transfer(HostTime(0), ReplicaId(2));
+        queue.remove_transfer(HostTime(0), TransferId(2));
         assert_eq!(queue.poll_start(HostTime(0)), Some(4));
         for index in 5..8 {
-            queue.push_transfer(ReplicaId(index as u64), TransferPriority::new(true, 1), index);
+            queue.push_transfer(TransferId(index as u64), TransferPriority::new(true, 1), index);
         }
         assert_eq!(
             std::iter::from_fn(|| queue.poll_start(HostTime(0))).collect::<Vec<_>>(),
@@ -139,7 +145,7 @@ mod tests {
     #[test]
     fn starts_twice_as_many_transfers_while_copies_stay_slow() {
         let (mut queue, mut now) = (TransferQueue::default(), HostTime(0));
-        for id in (0..50).map(ReplicaId) {
+        for id in (0..50).map(TransferId) {
             queue.push_transfer(id, TransferPriority::new(false, 1), id);
         }
         let counts = [1_000, 1_000, 1_000, 1_000, 100, 100].map(|milliseconds| {
@@ -159,16 +165,28 @@ mod tests {
             (TransferPriority::new(false, 0), 4..8, 4..7),
         ];
         for (priority, indexes, expected) in cases {
-            indexes.for_each(|index| queue.push_transfer(ReplicaId(index), priority, index));
+            indexes.for_each(|index| queue.push_transfer(TransferId(index), priority, index));
             assert!(std::iter::from_fn(|| queue.poll_start(HostTime(0))).eq(expected));
         }
+    }
+
+    #[test]
+    fn running_share_falls_with_the_number_of_waiting_transfers() {
+        let mut queue = TransferQueue::default();
+        assert_eq!(queue.compute_running_share(), 1.0);
+        let shares = [0, 1, 2, 3].map(|index| {
+            queue.push_transfer(TransferId(index), TransferPriority::SECOND_SPARE, index);
+            queue.poll_start(HostTime(0));
+            queue.compute_running_share()
+        });
+        assert_eq!(shares, [1.0, 1.0, 2.0 / 3.0, 0.5]);
     }
 
     #[test]
     fn incremental_transfers_do_not_starve_a_whole_copy() {
         let mut queue = TransferQueue::default();
         for index in 0..6 {
-            queue.push_transfer(ReplicaId(index), TransferPriority::new(index < 4, 1), index);
+            queue.push_transfer(TransferId(index), TransferPriority::new(index < 4, 1), index);
         }
         let indexes: Vec<_> = std::iter::from_fn(|| queue.poll_start(HostTime(0))).collect();
         assert_eq!(indexes, [0, 1, 2, 4]);

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::time::HostTime;
+
+use super::TransferId;
 
 /// A repair that has not asked to send for this long delays no later one. Its target or process is slow.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -38,7 +39,7 @@ const MAX_YIELD_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct OutgoingRepair {
-    id: ReplicaId,
+    id: TransferId,
     /// The binary logarithm of the size of the match, or 0 if the target has most pages.
     size_class: u32,
     sent_bytes: u64,
@@ -53,7 +54,7 @@ pub struct RepairSchedule {
     /// Ordered by `size_class`, and then by age.
     outgoing: Vec<OutgoingRepair>,
     /// Each with the arrival of its latest chunk.
-    incoming: BTreeMap<ReplicaId, HostTime>,
+    incoming: BTreeMap<TransferId, HostTime>,
     interval_started_at: HostTime,
     interval_bytes: u64,
     /// The number of repairs that may send beside the first.
@@ -63,9 +64,9 @@ pub struct RepairSchedule {
 /// A chunk that a foreground transfer is about to send.
 #[derive(Debug, Clone, Copy)]
 pub struct RepairChunk {
-    /// The `replica` of the request.
-    pub id: ReplicaId,
-    /// The `is_incremental` of the request.
+    /// The `id` of the transfer.
+    pub id: TransferId,
+    /// The `is_incremental` of the transfer.
     pub is_incremental: bool,
     /// The memory of the match.
     pub match_bytes: u64,
@@ -128,13 +129,13 @@ impl RepairSchedule {
     }
 
     /// Records that a chunk of the foreground transfer `id` has arrived.
-    pub fn record_received_chunk(&mut self, now: HostTime, id: ReplicaId) {
+    pub fn record_received_chunk(&mut self, now: HostTime, id: TransferId) {
         self.incoming.retain(|_, received_at| now - *received_at < YIELD_TIME);
         self.incoming.insert(id, now);
     }
 
     /// Removes a transfer that moves no further pages, in either direction.
-    pub fn remove_repair(&mut self, id: ReplicaId) {
+    pub fn remove_repair(&mut self, id: TransferId) {
         self.outgoing.retain(|repair| repair.id != id);
         self.incoming.remove(&id);
     }
@@ -155,7 +156,7 @@ mod tests {
     fn create_chunk(id: u64, match_mebibytes: u64) -> RepairChunk {
         let match_bytes = match_mebibytes << 20;
         RepairChunk {
-            id: ReplicaId(id),
+            id: TransferId(id),
             is_incremental: false,
             match_bytes,
             chunk_bytes: 128 << 10,
@@ -172,7 +173,7 @@ mod tests {
         let chunks = [create_chunk(0, 512), create_chunk(1, 33), create_chunk(2, 32)];
         assert_eq!(chunks.map(|it| can_send(schedule, Duration::ZERO, it)), [true, true, false]);
         assert_eq!(chunks.map(|it| can_send(schedule, Duration::ZERO, it)), [false, true, false]);
-        schedule.remove_repair(ReplicaId(1));
+        schedule.remove_repair(TransferId(1));
         assert!(can_send(schedule, Duration::ZERO, chunks[2]));
         for id in [3, 4] {
             let chunk = RepairChunk { is_incremental: true, ..create_chunk(id, 512) };
@@ -205,7 +206,7 @@ mod tests {
     #[test]
     fn yields_only_to_a_repair_that_advances_and_only_for_a_bounded_time() {
         let record_functions: [fn(&mut RepairSchedule, HostTime); 2] = [
-            |schedule, now| schedule.record_received_chunk(now, ReplicaId(1)),
+            |schedule, now| schedule.record_received_chunk(now, TransferId(1)),
             |schedule, now| assert_eq!(schedule.request_send(now, create_chunk(1, 32)), None),
         ];
         let nanosecond = Duration::from_nanos(1);
@@ -223,7 +224,7 @@ mod tests {
             assert_eq!(get_yield_time(&schedule, MAX_YIELD_TIME - nanosecond), Some(nanosecond));
             record_progress(&mut schedule, start + MAX_YIELD_TIME);
             assert_eq!(get_yield_time(&schedule, MAX_YIELD_TIME), None);
-            schedule.remove_repair(ReplicaId(1));
+            schedule.remove_repair(TransferId(1));
             let now = start + MAX_YIELD_TIME;
             assert_eq!(schedule.get_yield_time(now, now), None);
         }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_core::placement::Purpose;
-use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostRecord;
 
 use crate::create_records;
@@ -180,26 +179,4 @@ fn reserves_room_for_the_matches_of_a_draining_host() {
     (record.is_cordoned, record.is_draining) = (true, true);
     fleet.exchange_heartbeats(Duration::from_secs(1));
     assert!(!fleet.start_match(0));
-}
-
-#[test]
-fn backup_that_replaces_a_member_on_its_host_needs_no_free_slot() {
-    let mut records = create_records(2, 2);
-    records.iter_mut().for_each(|record| record.replica_capacity = 1);
-    let mut fleet = Fleet::new(records, 1);
-    assert!(fleet.start_match(0));
-    fleet.exchange_heartbeats(Duration::from_secs(5));
-    assert_eq!(fleet.choose_host(0, Purpose::Backup, &[0]), None);
-    assert_eq!(fleet.choose_host(0, Purpose::InPlaceBackup(AgentId(1)), &[0]), Some(1));
-}
-
-#[test]
-fn spare_on_a_cordoned_or_unusable_host_is_not_promoted() {
-    let mut records = create_records(4, 4);
-    (records[1].is_cordoned, records[2].fault) = (true, Some("the disk is full".into()));
-    let mut fleet = Fleet::new(records, 1);
-    fleet.exchange_heartbeats(Duration::from_secs(5));
-    let choices =
-        [1, 2, 3].map(|host| fleet.choose_host(0, Purpose::PromotedSpare(AgentId(host)), &[0]));
-    assert_eq!(choices, [None, None, Some(3)]);
 }

@@ -183,6 +183,19 @@ fn host_that_players_report_gets_no_primaries_until_its_penalty_ends() {
 }
 
 #[test]
+fn slow_host_is_refilled_only_once_it_has_recovered() {
+    let mut workload = create_loaded_workload(8, 50);
+    workload.fleet.slow_hosts = vec![1];
+    restart_host(&mut workload, 1);
+    workload.run_rebalancer(60);
+    assert_eq!(workload.fleet.compute_loads()[1].primary_count, 0);
+
+    workload.fleet.slow_hosts.clear();
+    workload.run_rebalancer(120);
+    assert!(workload.fleet.compute_loads()[1].primary_count > 0);
+}
+
+#[test]
 fn player_reports_on_all_hosts_block_no_start_and_no_repair() {
     let mut fleet = create_loaded_workload(8, 50).fleet;
     fleet.reported_hosts = (0..8).collect();

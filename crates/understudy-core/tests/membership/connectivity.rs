@@ -22,11 +22,12 @@ fn scan_liveness(fleet: &mut Fleet, live_hosts: &[u64]) {
 }
 
 #[test]
-fn a_migration_does_not_promote_the_spare_on_an_isolated_host() {
+fn no_replacement_goes_to_an_isolated_host() {
     let mut fleet = Fleet::new(create_records(5, 5), 1);
     for (live_hosts, expected) in [(&[0, 1, 2, 3][..], &[][..]), (&[0, 1, 2, 3, 4], &[4])] {
         scan_liveness(&mut fleet, live_hosts);
-        assert_eq!(list_choices(&mut fleet, Purpose::PromotedSpare(AgentId(4)), &[]), expected);
+        let purpose = fleet.create_replacement(&[0, 1, 2, 3], 3);
+        assert_eq!(list_choices(&mut fleet, purpose, &[0, 1, 2]), [&[3], expected].concat());
     }
 }
 
@@ -35,7 +36,6 @@ fn a_spare_shares_a_rack_instead_of_using_an_isolated_host() {
     let mut fleet = Fleet::new(create_records(5, 3), 1);
     scan_liveness(&mut fleet, &[0, 1, 3, 4]);
     assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [4]);
-    assert!(list_choices(&mut fleet, Purpose::ThirdRackSpare, &[0, 1]).is_empty());
 }
 
 #[test]

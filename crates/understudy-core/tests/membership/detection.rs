@@ -9,7 +9,7 @@ use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector};
 use understudy_core::placement::Placement;
 use understudy_protocol::ids::AgentId;
 
-use crate::network::{FAILURE_TIMEOUT, Network, PathConditions, Verdict};
+use crate::network::{FAILURE_TIMEOUT, HealthChange, Network, PathConditions};
 
 const SEED_COUNT: u64 = 20;
 
@@ -99,7 +99,7 @@ fn long_timeout_tolerates_ten_minutes_of_five_percent_loss() {
 }
 
 /// Returns the failures from a delay, an outage and a pause of host 0, each of `milliseconds`.
-fn run_stalls(timeout: u64, milliseconds: u64, seed: u64) -> [Vec<Verdict>; 3] {
+fn run_stalls(timeout: u64, milliseconds: u64, seed: u64) -> [Vec<HealthChange>; 3] {
     let delayed_path = PathConditions { delay_milliseconds: milliseconds, ..Default::default() };
     [Some(delayed_path), Some(create_lossy_path(1.0)), None].map(|path| {
         let mut network = create_cell(timeout, 4, 4, seed);
@@ -255,7 +255,7 @@ fn both_ends_see_a_one_way_partition() {
 }
 
 /// Gives host 1 transfer data of host 0 every 10 ms, and returns the failures in that time.
-fn run_transfer(network: &mut Network, milliseconds: u64) -> Vec<Verdict> {
+fn run_transfer(network: &mut Network, milliseconds: u64) -> Vec<HealthChange> {
     let deliver_chunk = |_| {
         network.run_for(10);
         let now = network.get_time();
@@ -320,7 +320,7 @@ fn isolated_host_reaches_its_verdicts_last() {
 }
 
 #[test]
-fn host_that_loses_two_of_three_partners_reaches_its_verdicts_after_them() {
+fn both_ends_promptly_see_that_a_host_has_lost_two_of_three_partners() {
     for timeout in TIMEOUTS {
         for seed in 0..SEED_COUNT {
             let mut network = create_cell(timeout, 4, 4, seed);
@@ -331,7 +331,7 @@ fn host_that_loses_two_of_three_partners_reaches_its_verdicts_after_them() {
             network.run_for(500);
             for other in [1, 2] {
                 assert_failed(&network, other, 0, get_prompt_delays(timeout));
-                assert_failed(&network, 0, other, 100 + timeout * 4 / 5..=115 + timeout);
+                assert_failed(&network, 0, other, get_prompt_delays(timeout));
             }
         }
     }
@@ -356,8 +356,8 @@ fn detects_two_simultaneous_failures_within_a_second() {
     for timeout in TIMEOUTS {
         for (host_count, range) in [
             (3, 800 + timeout * 4 / 5..=850 + timeout),
-            (4, 100 + timeout * 4 / 5..=115 + timeout),
-            (25, 100 + timeout * 4 / 5..=115 + timeout),
+            (4, get_prompt_delays(timeout)),
+            (25, get_prompt_delays(timeout)),
         ] {
             let mut network = create_cell(timeout, host_count, host_count, 1);
             network.kill_host(0);
@@ -451,8 +451,8 @@ fn answers_a_watcher_until_it_stops_watching() {
     let sent_count = network.sent_count;
     network.run_for(1000);
     assert_eq!(network.sent_count, sent_count);
-    assert_eq!(network.detectors[0].get_last_heard(AgentId(1)), None);
-    assert_eq!(network.detectors[1].get_last_heard(AgentId(0)), None);
+    assert_eq!(network.detectors[0].get_last_received_at(AgentId(1)), None);
+    assert_eq!(network.detectors[1].get_last_received_at(AgentId(0)), None);
 }
 
 #[test]

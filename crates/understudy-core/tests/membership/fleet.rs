@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_core::detector::{PeerHealth, PeerReport};
+use understudy_core::placement::planner::{Replacement, list_other_hosts};
 use understudy_core::placement::{
-    CpuCost, MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice, ReplicaCpu,
+    CpuCost, MovableMember, Placement, PlacementRequest, Purpose, Rank, RebalanceAdvice, ReplicaCpu,
 };
 use understudy_protocol::heartbeat::{HostStatus, ShardAccess};
 use understudy_protocol::ids::AgentId;
@@ -40,9 +41,10 @@ pub struct Fleet {
     pub unstable_hosts: Vec<usize>,
     /// The hosts that announce that players cannot reach them.
     pub reported_hosts: Vec<usize>,
+    pub slow_hosts: Vec<usize>,
     /// The access to the arbiter that each host announces.
     pub shard_accesses: Vec<ShardAccess>,
-    /// Whether the hosts offer the memory of their spares to repairs.
+    /// Whether the spares are staged pages, whose memory their hosts offer to repairs.
     pub reports_spare_memory: bool,
     /// The CPU of each host without matches. By default the hosts report none.
     pub idle_cpu: Vec<CpuLoad>,
@@ -68,6 +70,7 @@ impl Fleet {
             incoming_transfer_count: 0,
             unstable_hosts: Vec::new(),
             reported_hosts: Vec::new(),
+            slow_hosts: Vec::new(),
             shard_accesses: vec![ShardAccess::default(); records.len()],
             reports_spare_memory: false,
             idle_cpu: vec![CpuLoad::default(); records.len()],
@@ -128,6 +131,7 @@ impl Fleet {
         let get_status = |host: usize| HostStatus {
             memory_request: memory_requests[host],
             is_unreachable_for_players: self.reported_hosts.contains(&host),
+            is_slow: self.slow_hosts.contains(&host),
             shard_access: self.shard_accesses[host],
             ..HostStatus::new(&self.records[host], loads[host])
         };
@@ -142,6 +146,13 @@ impl Fleet {
                 .collect();
             placement.observe_hosts(self.now, get_status(host), reports);
         }
+    }
+
+    /// Returns the purpose of a successor of the member with `index` that is no more crowded.
+    pub fn create_replacement(&self, members: &[usize], index: usize) -> Purpose {
+        let hosts: Vec<_> = members.iter().map(|&host| &self.records[host].identity).collect();
+        let other_hosts = list_other_hosts(&hosts, index);
+        Purpose::Replacement(Replacement::new(Rank::from_index(index), hosts[index], &other_hosts))
     }
 
     /// Chooses a host from `host`, away from the hosts and racks of `members`.
@@ -226,7 +237,7 @@ impl Fleet {
             let host = self.choose_other_host(members[0], purpose, members, &refusing_hosts)?;
             let load = &mut loads[host];
             if load.memory_bytes + MATCH_MEMORY_BYTES <= self.records[host].memory_capacity_bytes
-                && (purpose == Purpose::Spare || self.has_replica_room(host, *load))
+                && (purpose == Purpose::Spare || self.has_replica_capacity(host, *load))
             {
                 load.memory_bytes += MATCH_MEMORY_BYTES;
                 load.backup_count += u32::from(purpose != Purpose::Spare);
@@ -236,7 +247,7 @@ impl Fleet {
         }
     }
 
-    fn has_replica_room(&self, host: usize, load: HostLoad) -> bool {
+    fn has_replica_capacity(&self, host: usize, load: HostLoad) -> bool {
         load.primary_count + load.backup_count < self.records[host].replica_capacity
     }
 
@@ -248,7 +259,7 @@ impl Fleet {
         primary: usize,
         spare: Option<usize>,
     ) -> usize {
-        let spare = spare.filter(|&spare| self.has_replica_room(spare, loads[spare]));
+        let spare = spare.filter(|&spare| self.has_replica_capacity(spare, loads[spare]));
         let shares_rack =
             |fleet: &Self, host: usize| fleet.get_rack(host) == fleet.get_rack(primary);
         if spare.is_none_or(|spare| shares_rack(self, spare)) {
@@ -326,20 +337,27 @@ impl Fleet {
         };
         let describe_member = |(index, placed): (usize, &Match)| {
             let is_primary = placed.primary == host;
-            let member = (is_primary || placed.backup == host).then(|| MovableMember {
-                is_primary,
-                peer: AgentId(if is_primary { placed.backup } else { placed.primary } as u64),
-                spare_host: placed.spare.map(|spare| self.records[spare].identity.name.clone()),
-                is_spare_replaying: true,
-                memory_bytes: MATCH_MEMORY_BYTES,
-                cpu: ReplicaCpu {
-                    cost: CpuCost {
-                        process_millicores: placed.cpu.process_millicores.into(),
-                        shard_millicores: (placed.cpu.shard_millicores * u32::from(is_primary))
-                            .into(),
+            let hosts = [placed.primary, placed.backup].into_iter().chain(placed.spare);
+            let member_count = if self.reports_spare_memory { 2 } else { 3 };
+            let member = hosts.clone().take(member_count).position(|it| it == host).map(|index| {
+                MovableMember {
+                    index,
+                    member_agents: hosts
+                        .take(member_count)
+                        .map(|host| AgentId(host as u64))
+                        .collect(),
+                    staged_agent: (placed.spare.filter(|_| self.reports_spare_memory))
+                        .map(|host| AgentId(host as u64)),
+                    memory_bytes: MATCH_MEMORY_BYTES,
+                    cpu: ReplicaCpu {
+                        cost: CpuCost {
+                            process_millicores: placed.cpu.process_millicores.into(),
+                            shard_millicores: (placed.cpu.shard_millicores * u32::from(is_primary))
+                                .into(),
+                        },
+                        whole_shard_millicores,
                     },
-                    whole_shard_millicores,
-                },
+                }
             });
             Some((index, member.filter(|_| !moving_indexes.contains(&index))?))
         };
@@ -349,11 +367,18 @@ impl Fleet {
         Some((indexes[advice.member_index], advice))
     }
 
-    /// Rotates the roles of a match: the member on `host` becomes the spare, and `target` the backup.
+    /// Gives the index of the member on `host` to `target`, after a hand-over if that is the primary.
     pub fn move_member(&mut self, index: usize, host: usize, target: usize) {
-        let Match { primary, backup, cpu, .. } = self.matches[index];
-        let primary = if primary == host { backup } else { primary };
-        self.matches[index] = Match { primary, backup: target, spare: Some(host), cpu };
+        let placed = &mut self.matches[index];
+        if placed.primary == host {
+            std::mem::swap(&mut placed.primary, &mut placed.backup);
+        }
+        if placed.spare == Some(host) {
+            placed.spare = Some(target);
+        } else {
+            placed.backup = target;
+            placed.spare = placed.spare.map(|spare| if spare == target { host } else { spare });
+        }
     }
 
     #[track_caller]

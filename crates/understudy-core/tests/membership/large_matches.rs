@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_core::detector::{PeerHealth, PeerReport};
-use understudy_core::placement::{Placement, PlacementRequest, Purpose, choose_evicted_spares};
+use understudy_core::placement::{
+    Placement, PlacementRequest, Purpose, Rank, choose_evicted_copies,
+};
 use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostLoad, HostRecord};
@@ -15,7 +17,7 @@ use crate::fleet::{Fleet, MATCH_MEMORY_BYTES};
 
 /// Returns the placement of host 0. Each host has 100 bytes of memory, and one of `counts`: its
 /// primaries, backups and spares, of 1 byte each.
-fn create_placement(rack_count: usize, counts: &[[u32; 3]]) -> Placement {
+pub fn create_placement(rack_count: usize, counts: &[[u32; 3]]) -> Placement {
     create_placement_from_records(create_records(counts.len(), rack_count), counts)
 }
 
@@ -48,7 +50,7 @@ fn create_placement_from_records(mut records: Vec<HostRecord>, counts: &[[u32; 3
     placement
 }
 
-fn choose_host(placement: &mut Placement, purpose: Purpose, memory_bytes: u64) -> Option<u64> {
+pub fn choose_host(placement: &mut Placement, purpose: Purpose, memory_bytes: u64) -> Option<u64> {
     let request =
         PlacementRequest { purpose, memory_bytes, avoid_racks: vec![], exclude_agents: vec![] };
     placement.choose_host(HostTime(0), &request).map(|host| host.agent.0)
@@ -89,11 +91,21 @@ fn only_a_repair_takes_the_memory_of_spares_and_only_as_its_last_resort() {
 
 #[test]
 fn evicts_the_smallest_spares_that_suffice() {
-    let spares: Vec<_> = [0, 1, 2, 3, 50].map(|bytes| (MatchId(bytes), bytes)).into();
+    let spares: Vec<_> = [0, 1, 2, 3, 50].map(|bytes| (MatchId(bytes), Rank::Spare, bytes)).into();
     let cases: [(_, &[u64]); 6] =
         [(0, &[]), (3, &[2, 1]), (6, &[3, 2, 1]), (7, &[50]), (56, &[50, 3, 2, 1]), (57, &[])];
     for (missing_bytes, expected) in cases {
-        let actual = choose_evicted_spares(spares.clone(), missing_bytes);
+        let actual = choose_evicted_copies(spares.clone(), missing_bytes);
+        assert!(actual.iter().map(|id| &id.0).eq(expected), "{missing_bytes}: {actual:?}");
+    }
+}
+
+#[test]
+fn evicts_backups_only_if_spares_do_not_suffice_and_primaries_last() {
+    let copies = [(1, Rank::Primary), (2, Rank::Backup), (3, Rank::Spare)];
+    let copies: Vec<_> = copies.map(|(id, rank)| (MatchId(id), rank, 10)).into();
+    for (missing_bytes, expected) in [(10, &[3][..]), (11, &[2, 3]), (21, &[1, 2, 3])] {
+        let actual = choose_evicted_copies(copies.clone(), missing_bytes);
         assert!(actual.iter().map(|id| &id.0).eq(expected), "{missing_bytes}: {actual:?}");
     }
 }
@@ -199,18 +211,8 @@ fn a_host_with_memory_but_no_slot_does_not_suppress_the_request() {
 }
 
 #[test]
-#[should_panic(expected = "QM4")]
 fn a_repair_requests_memory_in_another_rack_first() {
     // Host 2 is in the rack of host 0.
     let placement = create_placement(2, &[[0; 3], [8, 8, 0], [6, 6, 0], [7, 7, 0]]);
-    assert_eq!(find_asked_host(placement), Some(3), "QM4");
-}
-
-/// A known failure, since the moves of many members can take over 3 s; see `journal/bugs/K17-memory-for-a-repair.md`.
-#[test]
-#[should_panic(expected = "no host has the memory")]
-fn repairs_a_large_match_whose_spare_is_lost_after_small_members_have_filled_the_hosts() {
-    let mut placement = create_placement(2, &[[0; 3], [6, 6, 6], [6, 6, 6], [6, 6, 6]]);
-    let host = choose_host(&mut placement, Purpose::Backup, 90);
-    assert!(host.is_some(), "no host has the memory for the repair");
+    assert_eq!(find_asked_host(placement), Some(3));
 }

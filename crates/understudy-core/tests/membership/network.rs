@@ -19,7 +19,7 @@ pub struct PathConditions {
 }
 
 #[derive(Debug, Clone, Copy)]
-pub struct Verdict {
+pub struct HealthChange {
     pub millisecond: u64,
     pub observer: usize,
     pub subject: usize,
@@ -34,7 +34,7 @@ pub struct Network {
     pub detectors: Vec<Detector>,
     /// Indexed by sender, then receiver.
     pub paths: Vec<Vec<PathConditions>>,
-    pub verdicts: Vec<Verdict>,
+    pub verdicts: Vec<HealthChange>,
     pub sent_count: u64,
     pub random: fastrand::Rng,
     millisecond: u64,
@@ -142,20 +142,20 @@ impl Network {
             }
         });
         self.verdicts.extend(detector.take_health_changes().into_iter().map(|(agent, health)| {
-            Verdict { millisecond: elapsed, observer: host, subject: agent.0 as usize, health }
+            HealthChange { millisecond: elapsed, observer: host, subject: agent.0 as usize, health }
         }));
         self.wake_times[host] = detector.get_next_deadline().min(now + POLL_INTERVAL);
     }
 
     /// Returns when `observer` first reached `health` for `subject` in the latest run.
     pub fn find_verdict(&self, observer: usize, subject: usize, health: PeerHealth) -> Option<u64> {
-        let is_match = |verdict: &&Verdict| {
+        let is_match = |verdict: &&HealthChange| {
             (verdict.observer, verdict.subject, verdict.health) == (observer, subject, health)
         };
         self.verdicts.iter().find(is_match).map(|verdict| verdict.millisecond)
     }
 
-    pub fn list_failures(&self) -> Vec<Verdict> {
+    pub fn list_failures(&self) -> Vec<HealthChange> {
         self.verdicts
             .iter()
             .copied()

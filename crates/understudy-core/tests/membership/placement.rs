@@ -234,7 +234,8 @@ fn second_spare_goes_to_the_rack_with_the_fewest_replicas_of_its_match() {
     assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [3, 5]);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 3]), [2, 4]);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [3, 5]);
-    assert_eq!(fleet.choose_other_host(0, Purpose::SecondSpare, &[0, 1, 3], &[2, 4]), Some(5));
+    // The loss of a rack with three of four members would leave no seal quorum.
+    assert_eq!(fleet.choose_other_host(0, Purpose::SecondSpare, &[0, 1, 3], &[2, 4]), None);
 
     let mut fleet = Fleet::new(create_records(6, 3), 1);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [4, 5]);

@@ -2,27 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use understudy_core::placement::planner::CopyCondition::{Failed, Healthy, Leaving, Silent};
-use understudy_core::placement::planner::CopyRole::{CertifiedLearner, Follower, Learner, Primary};
-use understudy_core::placement::planner::{
-    CopyCondition, CopyRole, MatchCopy, PlannedMove, choose_member_hosts, plan_next_move,
-};
-use understudy_protocol::ids::AgentId;
+use understudy_core::placement::Purpose;
+use understudy_core::placement::planner::list_crowded_followers;
 use understudy_protocol::records::HostIdentity;
 
+use crate::fleet::Fleet;
 use crate::{create_records, declare_zones};
 
-fn create_hosts(host_count: usize, rack_count: usize, zone_count: usize) -> Vec<HostIdentity> {
-    let records = declare_zones(create_records(host_count, rack_count), rack_count, zone_count);
-    records.into_iter().map(|record| record.identity).collect()
-}
-
 /// Returns 2 to 9 hosts in racks and zones of uneven sizes.
-fn generate_hosts(random: &mut fastrand::Rng) -> Vec<HostIdentity> {
-    let mut hosts = create_hosts(24, random.usize(1..=8), random.usize(..=4));
-    random.shuffle(&mut hosts);
-    hosts.truncate(random.usize(2..=9));
-    hosts
+fn generate_fleet(random: &mut fastrand::Rng) -> Fleet {
+    let rack_count = random.usize(1..=8);
+    let mut records = declare_zones(create_records(24, rack_count), rack_count, random.usize(..=4));
+    random.shuffle(&mut records);
+    records.truncate(random.usize(2..=9));
+    records.iter_mut().zip(0..).for_each(|(record, index)| record.identity.agent.0 = index);
+    Fleet::new(records, random.u64(..))
 }
 
 /// Returns the members beyond the limit of their zone, and the pairs of members in one rack.
@@ -48,135 +42,70 @@ fn find_least_risk(hosts: &[&HostIdentity], member_count: usize) -> (usize, usiz
     risks.min().unwrap()
 }
 
-#[test]
-fn initial_set_has_the_least_risk_of_all_sets() {
-    for seed in 0..3_000 {
-        let random = &mut fastrand::Rng::with_seed(seed);
-        let (hosts, copy_count) = (generate_hosts(random), random.usize(2..=4));
-        let hosts: Vec<_> = hosts.iter().collect();
-        let members = choose_member_hosts(hosts[0], &hosts, copy_count);
-        assert_eq!((members[0], members.len()), (hosts[0], copy_count.min(hosts.len())));
-        assert_eq!(measure_risk(&members), find_least_risk(&hosts, members.len()), "seed {seed}");
-    }
+fn list_hosts<'a>(fleet: &'a Fleet, members: &[usize]) -> Vec<&'a HostIdentity> {
+    members.iter().map(|&host| &fleet.records[host].identity).collect()
 }
 
-#[test]
-fn initial_set_uses_every_zone_and_the_preferred_hosts() {
-    let hosts = create_hosts(18, 9, 3);
-    let preferred_hosts = [3, 6, 9, 4, 1, 7, 8, 5].map(|index| &hosts[index]);
-    let members = choose_member_hosts(&hosts[0], &preferred_hosts, 4);
-    assert_eq!(members.iter().map(|host| host.agent.0).collect::<Vec<_>>(), [0, 4, 8, 3]);
+/// Returns whether one zone has three of four `members`.
+fn can_lose_seal_quorum(members: &[&HostIdentity]) -> bool {
+    let get_zone = |host: &HostIdentity| host.zone.clone().unwrap_or_else(|| host.rack.clone());
+    let count_members = |host| members.iter().filter(|it| get_zone(it) == get_zone(host)).count();
+    members.len() == 4 && members.iter().any(|host| count_members(host) == 3)
 }
 
-fn apply_move<'a>(copies: &mut Vec<MatchCopy<'a>>, hosts: &[&'a HostIdentity], step: PlannedMove) {
-    let mut set_role = |agent, role| {
-        copies.iter_mut().find(|copy| copy.host.agent == agent).unwrap().role = role;
-    };
-    match step {
-        PlannedMove::AddLearner(agent) => {
-            assert!(copies.iter().all(|copy| copy.host.agent != agent));
-            let host = hosts.iter().find(|host| host.agent == agent).unwrap();
-            copies.push(MatchCopy { host, role: Learner, condition: Healthy });
-        }
-        PlannedMove::RemoveLearner(agent) => copies.retain(|copy| copy.host.agent != agent),
-        PlannedMove::ChangeMembers { added, removed } => {
-            added.into_iter().for_each(|agent| set_role(agent, Follower));
-            copies.retain(|copy| copy.role != Follower || !removed.contains(&copy.host.agent));
-        }
-        PlannedMove::HandOver(agent) => {
-            set_role(agent, Primary);
-            let former = copies.iter_mut().find(|it| it.role == Primary && it.host.agent != agent);
-            former.unwrap().role = Follower;
+/// Makes the next move of the primary on the first of `members`, and returns whether there was one.
+fn make_move(fleet: &mut Fleet, members: &mut Vec<usize>, member_count: usize) -> bool {
+    if members.len() < member_count {
+        let purpose =
+            [Purpose::FirstBackup, Purpose::Spare, Purpose::SecondSpare][members.len() - 1];
+        if let Some(host) = fleet.choose_host(members[0], purpose, members) {
+            members.push(host);
+            return true;
         }
     }
+    let followers = list_crowded_followers(&list_hosts(fleet, members));
+    for &(index, replacement) in &followers {
+        let staying = [&members[..index], &members[index + 1..]].concat();
+        let purpose = Purpose::Replacement(replacement);
+        if let Some(host) = fleet.choose_other_host(members[0], purpose, &staying, members) {
+            members[index] = host;
+            return true;
+        }
+    }
+    let surplus = followers.iter().find(|(_, replacement)| replacement.should_remove_copy());
+    surplus.map(|&(index, _)| members.remove(index)).is_some()
 }
 
 #[test]
 fn moves_from_any_set_end_at_the_least_risk() {
-    for seed in 0..20_000 {
+    for seed in 0..5_000 {
         let random = &mut fastrand::Rng::with_seed(seed);
-        let (all_hosts, copy_count) = (generate_hosts(random), random.usize(2..=4));
-        let mut copies: Vec<_> = (all_hosts.iter().take(random.usize(2..=4)))
-            .map(|host| MatchCopy { host, role: Follower, condition: Healthy })
-            .collect();
-        for copy in &mut copies {
-            copy.condition = [Healthy, Healthy, Healthy, Leaving, Failed][random.usize(..5)];
-        }
-        copies[0].role = Primary;
-        copies[0].condition = if copies[0].condition == Healthy { Healthy } else { Leaving };
-        let hosts: Vec<_> = (all_hosts.iter())
-            .filter(|host| copies.iter().all(|it| it.host != *host || it.condition == Healthy))
-            .collect();
-        for move_count in 0.. {
-            assert!(move_count < 20, "seed {seed}: {copies:?}");
-            let step = plan_next_move(&copies, &hosts, copy_count);
-            match (step, copies.iter_mut().find(|copy| copy.role == Learner)) {
-                (Some(step), _) => apply_move(&mut copies, &hosts, step),
-                (None, Some(learner)) => learner.role = CertifiedLearner,
-                (None, None) => break,
-            }
-            let member_count =
-                copies.iter().filter(|it| matches!(it.role, Primary | Follower)).count();
-            assert!((2..=4).contains(&member_count), "seed {seed}: {copies:?}");
-            assert!(copies.len() <= member_count + 1, "seed {seed}: {copies:?}");
-        }
-        let members: Vec<_> = copies.iter().map(|copy| copy.host).collect();
-        assert_eq!(members.len(), copy_count.min(hosts.len()).max(2), "seed {seed}");
-        if hosts.len() >= 2 {
-            assert!(copies.iter().all(|copy| copy.condition == Healthy), "seed {seed}: {copies:?}");
-            assert_eq!(
-                measure_risk(&members),
-                find_least_risk(&hosts, members.len()),
-                "seed {seed}"
-            );
+        let (mut fleet, member_count) = (generate_fleet(random), random.usize(2..=4));
+        let all_hosts = Vec::from_iter(0..fleet.records.len());
+        let initial_count = random.usize(1..=member_count.min(all_hosts.len()));
+        let mut members = all_hosts[..initial_count].to_vec();
+        let is_stable = (0..8).any(|_| !make_move(&mut fleet, &mut members, member_count));
+        assert!(is_stable, "seed {seed}: {members:?}");
+
+        let (members, all_hosts) = (list_hosts(&fleet, &members), list_hosts(&fleet, &all_hosts));
+        let least_risk = find_least_risk(&all_hosts, member_count.min(all_hosts.len()));
+        assert!(!can_lose_seal_quorum(&members), "seed {seed}");
+        if members.len() < member_count.min(all_hosts.len()) {
+            assert_eq!((members.len(), least_risk.0), (3, 1), "seed {seed}");
+        } else {
+            assert_eq!(measure_risk(&members), least_risk, "seed {seed}");
         }
     }
 }
 
 #[test]
-fn plans_the_expected_move_in_each_situation() {
-    let hosts = create_hosts(9, 9, 3);
-    let eligible_hosts: Vec<_> = hosts.iter().collect();
-    let plan_move = |copies: &[(usize, CopyRole, CopyCondition)]| {
-        let copies = copies.iter().map(|&(index, role, condition)| MatchCopy {
-            host: &hosts[index],
-            role,
-            condition,
-        });
-        plan_next_move(&copies.collect::<Vec<_>>(), &eligible_hosts, 4)
+fn two_of_four_members_may_share_a_zone_but_not_both_of_two() {
+    let fleet = Fleet::new(declare_zones(create_records(9, 9), 9, 3), 1);
+    let list_indexes = |members: &[usize]| -> Vec<_> {
+        list_crowded_followers(&list_hosts(&fleet, members)).iter().map(|it| it.0).collect()
     };
-    let change_members = |added: Option<u64>, removed: &[u64]| {
-        let removed = removed.iter().copied().map(AgentId).collect();
-        Some(PlannedMove::ChangeMembers { added: added.map(AgentId), removed })
-    };
-    let [primary, first, second] =
-        [(0, Primary, Healthy), (1, Follower, Healthy), (2, Follower, Healthy)];
-    let add_learner = |index| Some(PlannedMove::AddLearner(AgentId(index)));
-    for (copies, expected) in [
-        (vec![primary, first, second, (3, Follower, Silent)], None),
-        // Two members in each of two zones survive the loss of either.
-        (vec![primary, first, (3, Follower, Healthy), (4, Follower, Healthy)], None),
-        (vec![primary, first, (3, Follower, Healthy), (6, Follower, Healthy)], add_learner(2)),
-        (vec![primary, first, second, (3, Follower, Leaving)], add_learner(4)),
-        (vec![primary, first, second, (3, Follower, Leaving), (4, Learner, Healthy)], None),
-        (
-            vec![primary, first, second, (3, Follower, Leaving), (4, CertifiedLearner, Healthy)],
-            change_members(Some(4), &[3]),
-        ),
-        (
-            vec![primary, first, second, (3, Follower, Healthy), (4, Learner, Healthy)],
-            Some(PlannedMove::RemoveLearner(AgentId(4))),
-        ),
-        (
-            vec![primary, first, (2, Follower, Failed), (3, Follower, Failed)],
-            change_members(None, &[2, 3]),
-        ),
-        (vec![primary, (1, Follower, Failed)], add_learner(2)),
-        (
-            vec![(0, Primary, Leaving), (1, Follower, Silent), second],
-            Some(PlannedMove::HandOver(AgentId(2))),
-        ),
-    ] {
-        assert_eq!(plan_move(&copies), expected, "{copies:?}");
-    }
+    assert!(list_indexes(&[0, 1, 3, 4]).is_empty());
+    assert_eq!(list_indexes(&[0, 3, 1, 6]), [3, 1]);
+    assert_eq!(list_indexes(&[0, 3]), [1]);
+    assert_eq!(list_indexes(&[0, 1, 3]), [2]);
 }

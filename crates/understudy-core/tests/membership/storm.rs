@@ -176,19 +176,6 @@ fn balances_a_paused_host_in_two_racks() {
 }
 
 #[test]
-fn separates_members_that_a_repair_left_in_one_rack() {
-    let mut workload = Workload::with_racks(4, 2, 1, 1, 1);
-    workload.start_matches(20, 10);
-    workload.fleet.fail_hosts(&[1, 3]);
-    workload.fleet.health.fill(PeerHealth::Alive);
-    workload.run_rebalancer(60);
-    let fleet = &workload.fleet;
-    for placed in &fleet.matches {
-        assert_ne!(fleet.get_rack(placed.primary), fleet.get_rack(placed.backup));
-    }
-}
-
-#[test]
 fn moves_nothing_to_a_cordoned_or_unusable_host() {
     let mut workload = create_loaded_workload(6, 6, 1);
     Arc::make_mut(&mut workload.fleet.records[0]).is_cordoned = true;

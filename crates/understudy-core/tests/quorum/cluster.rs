@@ -9,7 +9,7 @@ use understudy_core::quorum::{
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::records::Member;
-use understudy_protocol::replication::{Body, Configuration, Message, ProgramState};
+use understudy_protocol::replication::{Body, Configuration, CpuPressure, Message, ProgramState};
 
 use crate::arbiter::Arbiter;
 use crate::checker::{Checker, Violation};
@@ -93,6 +93,8 @@ pub struct Cluster {
     pub drift_count: usize,
     pub datagram_count: u64,
     pub snapshot_count: usize,
+    /// The pressure on each host that is not starved.
+    pub cpu_pressure: CpuPressure,
     /// Whether to print the events. `QUORUM_TRACE` is the time in milliseconds from which to do so.
     trace_start: u64,
     queue: BinaryHeap<Reverse<(u64, u64)>>,
@@ -121,6 +123,7 @@ impl Cluster {
             drift_count: 0,
             datagram_count: 0,
             snapshot_count: 0,
+            cpu_pressure: CpuPressure::Low,
             trace_start,
             queue: BinaryHeap::new(),
             events: HashMap::default(),
@@ -142,6 +145,7 @@ impl Cluster {
         Settings {
             member_count: self.parameters.member_count,
             lease_duration,
+            failure_timeout: understudy_core::detector::DEFAULT_FAILURE_TIMEOUT,
             random_seed: self.random.u64(..),
         }
     }
@@ -342,11 +346,11 @@ impl Cluster {
                 assert!(result.is_ok() || self.parameters.corruption_percentage > 0, "{result:?}");
                 result.ok().flatten()
             }
-            None => (message.body != Body::Gone).then_some(Message {
+            None => (message.body != Body::ReplicaNotFound).then_some(Message {
                 sender: replica,
                 receiver,
                 epoch,
-                body: Body::Gone,
+                body: Body::ReplicaNotFound,
             }),
         };
         if let Some(answer) = answer {

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use understudy_core::detector::PeerHealth;
-use understudy_core::quorum::{Activity, ArbiterRequest, Environment, Node, Settings, StepResult};
+use understudy_core::quorum::{
+    Activity, ArbiterRequest, Environment, LearnerRequest, Node, Settings, StepResult,
+};
 use understudy_protocol::codec::{decode_prefix, encode_into};
 use understudy_protocol::ids::{AgentId, ReplicaId};
 use understudy_protocol::records::Member;
@@ -30,8 +32,16 @@ fn create_member(index: usize) -> Member {
 }
 
 impl Environment for DirectEnvironment {
+    fn is_overdue(&self, _: AgentId) -> bool {
+        false
+    }
+
     fn get_health(&self, _: AgentId) -> PeerHealth {
         PeerHealth::Alive
+    }
+
+    fn has_lossy_link(&self) -> bool {
+        false
     }
 
     fn get_host_report(&self) -> HostReport {
@@ -42,7 +52,12 @@ impl Environment for DirectEnvironment {
         ClockSample::default()
     }
 
-    fn choose_learner(&mut self, excluded: &[&Member], _: Option<&str>) -> Option<Member> {
+    fn estimate_copy_time(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(200)
+    }
+
+    fn choose_learner(&mut self, request: &LearnerRequest<'_>) -> Option<Member> {
+        let excluded = request.excluded;
         Some(create_member(excluded.len()))
     }
 
@@ -66,8 +81,12 @@ struct Group {
 
 impl Group {
     fn create_settled() -> Self {
-        let settings =
-            Settings { member_count: 4, lease_duration: Duration::from_millis(40), random_seed: 1 };
+        let settings = Settings {
+            member_count: 4,
+            lease_duration: Duration::from_millis(40),
+            failure_timeout: Duration::from_millis(50),
+            random_seed: 1,
+        };
         let now = HostTime(1);
         let nodes = vec![Node::start_match(now, create_member(0), settings)];
         let mut group = Self {
@@ -154,10 +173,11 @@ impl Group {
 }
 
 #[test]
-fn a_step_with_output_takes_seven_messages_and_no_allocation() {
+fn a_step_with_output_takes_fewer_than_six_messages_and_no_allocation() {
     const TICK_COUNT: u64 = 20_000;
     let mut group = Group::create_settled();
-    (0..200).for_each(|_| group.run_tick());
+    // The queues reach their capacity once the batches and the deferrals have met in every phase.
+    (0..2_000).for_each(|_| group.run_tick());
     let (message_count, allocation_count) =
         (group.environment.message_count, ALLOCATOR.get_allocation_count());
     let started_at = Instant::now();
@@ -168,7 +188,9 @@ fn a_step_with_output_takes_seven_messages_and_no_allocation() {
         assert!(primary.get_send_lease(group.now).is_some());
     }
     assert_eq!(ALLOCATOR.get_allocation_count(), allocation_count);
-    assert_eq!(group.environment.message_count - message_count, 7 * TICK_COUNT);
+    // The deferred follower gets one append in 100 ms, and answers it.
+    let expected_count = 5 * TICK_COUNT + 2 * TICK_COUNT * 33 / 100;
+    assert_eq!(group.environment.message_count - message_count, expected_count);
     println!(
         "{:?} for a step on all four nodes, with encoding",
         started_at.elapsed() / TICK_COUNT as u32

@@ -1,11 +1,15 @@
 //! Drives one node, as a replica does: the sequencer, the process, the transfers and the end.
 
 use understudy_core::detector::PeerHealth;
-use understudy_core::quorum::{ArbiterOperation, ArbiterReply, ArbiterRequest, Environment, Node};
+use understudy_core::quorum::{
+    ArbiterOperation, ArbiterReply, ArbiterRequest, Environment, LearnerRequest, Node,
+};
 use understudy_protocol::codec::{decode_prefix, encode_value};
 use understudy_protocol::ids::{AgentId, ReplicaId};
 use understudy_protocol::records::Member;
-use understudy_protocol::replication::{ClockSample, HostReport, Message, ProgramState};
+use understudy_protocol::replication::{
+    ClockSample, CpuPressure, HostReport, Message, ProgramState,
+};
 
 use crate::cluster::{Cluster, Event};
 use crate::network::{MICROSECOND, MILLISECOND, SECOND, SUSPICION_TIMEOUT, get_host_index};
@@ -69,11 +73,22 @@ impl Environment for HostEnvironment<'_> {
         self.cluster.network.get_health(self.cluster.now, self.host, agent)
     }
 
+    fn is_overdue(&self, agent: AgentId) -> bool {
+        self.cluster.network.is_overdue(self.cluster.now, self.host, agent)
+    }
+
+    fn has_lossy_link(&self) -> bool {
+        false
+    }
+
     fn get_host_report(&self) -> HostReport {
         let now = self.cluster.now;
         HostReport {
             is_arbiter_answering: self.cluster.is_arbiter_reachable(self.host),
-            is_overloaded: self.cluster.network.hosts[self.host].starvation.0.contains(now),
+            cpu_pressure: match self.cluster.network.hosts[self.host].starvation.0.contains(now) {
+                true => CpuPressure::Overloaded,
+                false => self.cluster.cpu_pressure,
+            },
             is_process_blocked: self
                 .process
                 .as_ref()
@@ -86,7 +101,12 @@ impl Environment for HostEnvironment<'_> {
         ClockSample::default()
     }
 
-    fn choose_learner(&mut self, excluded: &[&Member], host_name: Option<&str>) -> Option<Member> {
+    fn estimate_copy_time(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(200)
+    }
+
+    fn choose_learner(&mut self, request: &LearnerRequest<'_>) -> Option<Member> {
+        let (excluded, host_name) = (request.excluded, request.get_host_name());
         let network = &self.cluster.network;
         let candidates = (0..network.hosts.len()).filter(|host| !network.hosts[*host].is_cordoned);
         let candidates: Vec<_> = (candidates.map(|host| network.get_identity(host)))

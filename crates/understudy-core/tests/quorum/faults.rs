@@ -3,7 +3,7 @@
 use understudy_protocol::replication::{Body, Departure, EntryPosition, Message, TakeoverCause};
 
 use crate::cluster::Cluster;
-use crate::network::{FAILURE_TIMEOUT, Interval, SUSPICION_TIMEOUT};
+use crate::network::{FAILURE_TIMEOUT, Interval, OVERDUE_TIMEOUT, SUSPICION_TIMEOUT};
 use crate::program::Operation;
 
 /// A fault of one host, or of the whole match.
@@ -46,7 +46,7 @@ pub enum Defect {
     SealIsDropped,
     VerifierConfirmsAll,
     /// A follower that answers a poll is taken for gone.
-    PollMeansGone,
+    PollMeansReplicaNotFound,
     /// The primary takes every copy for an independent execution.
     CopyIsCertified,
 }
@@ -64,7 +64,9 @@ impl Defect {
                     .attestations
                     .record_position(EntryPosition { epoch: message.epoch, offset: u64::MAX });
             }
-            (Self::PollMeansGone, body @ Body::Poll { is_answer: true, .. }) => *body = Body::Gone,
+            (Self::PollMeansReplicaNotFound, body @ Body::Poll { is_answer: true, .. }) => {
+                *body = Body::ReplicaNotFound
+            }
             (Self::CopyIsCertified, Body::Acknowledgement(report)) => {
                 report.execution.process.iter_mut().for_each(|it| it.certification_position = None);
             }
@@ -147,7 +149,9 @@ impl Cluster {
                 replicas.for_each(|replica| replica.node.set_end_request(local_now, true))
             }
         }
-        for time in [now, now + SUSPICION_TIMEOUT, now + FAILURE_TIMEOUT, end] {
+        for time in
+            [now, now + OVERDUE_TIMEOUT, now + SUSPICION_TIMEOUT, now + FAILURE_TIMEOUT, end]
+        {
             self.wake_hosts(time);
         }
     }

@@ -9,6 +9,7 @@ pub const MICROSECOND: u64 = 1_000;
 pub const MILLISECOND: u64 = 1_000 * MICROSECOND;
 pub const SECOND: u64 = 1_000 * MILLISECOND;
 
+pub const OVERDUE_TIMEOUT: u64 = 12 * MILLISECOND;
 pub const SUSPICION_TIMEOUT: u64 = 30 * MILLISECOND;
 pub const FAILURE_TIMEOUT: u64 = 50 * MILLISECOND;
 
@@ -103,15 +104,23 @@ impl Network {
         elapsed.div_ceil(self.hosts[host].clock_rate.into()) as u64
     }
 
-    pub fn get_health(&self, now: u64, observer: usize, agent: AgentId) -> PeerHealth {
-        let target = get_host_index(agent);
+    fn find_silence(&self, now: u64, observer: usize, target: usize) -> Option<u64> {
         let host = &self.hosts[target];
         let silences =
             [host.down, host.pause, self.cuts[observer][target], self.cuts[target][observer]];
-        let silent_since =
-            silences.into_iter().filter(|it| it.contains(now)).map(|it| it.start).min();
+        silences.into_iter().filter(|it| it.contains(now)).map(|it| now - it.start).max()
+    }
+
+    pub fn is_overdue(&self, now: u64, observer: usize, agent: AgentId) -> bool {
+        self.find_silence(now, observer, get_host_index(agent)) >= Some(OVERDUE_TIMEOUT)
+            || self.get_health(now, observer, agent) == PeerHealth::Failed
+    }
+
+    pub fn get_health(&self, now: u64, observer: usize, agent: AgentId) -> PeerHealth {
+        let target = get_host_index(agent);
+        let host = &self.hosts[target];
         let is_replaced = agent != self.get_agent(target) && !host.down.contains(now);
-        match silent_since.map(|since| now - since) {
+        match self.find_silence(now, observer, target) {
             _ if is_replaced || self.false_verdicts[observer][target].contains(now) => {
                 PeerHealth::Failed
             }

@@ -2,12 +2,12 @@
 
 use understudy_core::quorum::{Activity, End};
 use understudy_protocol::records::ReconfigurationCause;
-use understudy_protocol::replication::{Configuration, Departure};
+use understudy_protocol::replication::{Configuration, CpuPressure, Departure};
 
 use crate::cluster::{Cluster, Parameters};
 use crate::driver::TICK_INTERVAL;
 use crate::faults::Fault;
-use crate::network::{FAILURE_TIMEOUT, MILLISECOND, SECOND, get_host_index};
+use crate::network::{FAILURE_TIMEOUT, MILLISECOND, OVERDUE_TIMEOUT, SECOND, get_host_index};
 
 pub const FOREVER: u64 = 10_000 * SECOND;
 
@@ -60,6 +60,27 @@ pub fn inject_fault(cluster: &mut Cluster, index: usize, fault: Fault, duration:
 }
 
 #[test]
+fn last_lazy_follower_catches_up_for_an_early_takeover_only_if_the_other_has_failed() {
+    for has_second_crash in [false, true] {
+        run_scenario(4, |cluster| {
+            let has_caught_up = |cluster: &Cluster, host: usize| {
+                let replica = cluster.replicas.iter().find(|it| it.host == host).unwrap();
+                let executed_step = replica.process.as_ref().unwrap().program.step;
+                Some(executed_step) >= replica.node.find_last_digest_step().map(|step| step.0)
+            };
+            let hosts = list_hosts(cluster);
+            cluster.inject_fault(hosts[0], Fault::Crash, FOREVER);
+            if has_second_crash {
+                cluster.inject_fault(hosts[2], Fault::Crash, FOREVER);
+            }
+            cluster.run_for(OVERDUE_TIMEOUT + 7 * MILLISECOND);
+            assert!(has_second_crash || has_caught_up(cluster, hosts[2]));
+            assert_eq!(has_caught_up(cluster, hosts[3]), has_second_crash);
+        });
+    }
+}
+
+#[test]
 fn crash_of_the_primary_takes_one_claim_and_no_copy_before_output_resumes() {
     for member_count in [4, 3] {
         run_scenario(member_count, |cluster| {
@@ -77,9 +98,17 @@ fn crash_of_the_primary_takes_one_claim_and_no_copy_before_output_resumes() {
 
 #[test]
 fn any_two_members_can_crash_at_once() {
-    for (member_count, first, second) in
-        [(4, 0, 1), (4, 0, 3), (4, 1, 2), (4, 2, 3), (3, 0, 1), (3, 0, 2), (3, 1, 2)]
-    {
+    for (member_count, first, second) in [
+        (4, 0, 1),
+        (4, 0, 2),
+        (4, 0, 3),
+        (4, 1, 2),
+        (4, 1, 3),
+        (4, 2, 3),
+        (3, 0, 1),
+        (3, 0, 2),
+        (3, 1, 2),
+    ] {
         run_scenario(member_count, |cluster| {
             let hosts = list_hosts(cluster);
             [first, second]
@@ -104,7 +133,7 @@ fn no_fault_of_one_follower_delays_a_tick_even_without_the_arbiter() {
         Fault::FalseVerdict,
         Fault::Damage(0, 1, false),
     ];
-    for (fault, index) in faults.iter().flat_map(|fault| [(fault, 1), (fault, 2)]) {
+    for (fault, index) in faults.iter().flat_map(|fault| [(fault, 1), (fault, 2), (fault, 3)]) {
         println!("{fault:?} of member {index}");
         run_scenario(4, |cluster| {
             inject_fault(cluster, 0, Fault::ArbiterOutage, 7 * SECOND);
@@ -172,6 +201,19 @@ fn a_slow_or_hung_primary_hands_over() {
             cluster.run_for(3 * SECOND);
             assert_ne!(list_hosts(cluster)[0], host);
             assert_eq!(get_record(cluster).epoch.0, 2);
+            assert_freeze(cluster, 500 * MILLISECOND);
+        });
+    }
+}
+
+#[test]
+fn among_busy_hosts_only_a_very_slow_primary_hands_over() {
+    for (delay, expected_epoch) in [(30 * MILLISECOND, 1), (120 * MILLISECOND, 2)] {
+        run_scenario(4, |cluster| {
+            cluster.cpu_pressure = CpuPressure::Busy;
+            inject_fault(cluster, 0, Fault::Starvation(delay), FOREVER);
+            cluster.run_for(5 * SECOND);
+            assert_eq!(get_record(cluster).epoch.0, expected_epoch);
             assert_freeze(cluster, 500 * MILLISECOND);
         });
     }
@@ -366,4 +408,35 @@ fn a_follower_that_lacks_discarded_records_gets_a_snapshot_even_if_it_claims() {
         assert_eq!((cluster.snapshot_count, get_record(&cluster).epoch.0), (1, expected_epoch));
         assert_eq!(cluster.checker.violation, None);
     }
+}
+
+#[test]
+fn lazy_followers_do_not_wait_for_their_batch_while_the_driver_requests_execution() {
+    run_scenario(4, |cluster| {
+        let measure_lag = |cluster: &mut Cluster| {
+            let sample_lag = |_| {
+                cluster.run_for(10 * MILLISECOND);
+                let steps =
+                    cluster.replicas.iter().map(|it| it.node.get_released_step().get_step());
+                steps.min().map(|step| {
+                    (cluster.now, step, cluster.find_primary().unwrap().node.get_last_step())
+                })
+            };
+            // The time since the primary last had the step of the slowest follower.
+            let samples: Vec<_> = (0..100).filter_map(sample_lag).collect();
+            let lags = samples.iter().filter_map(|(now, step, _)| {
+                Some(now - samples.iter().find(|(_, _, last_step)| last_step > step)?.0.min(*now))
+            });
+            lags.max().unwrap()
+        };
+        let batch_lag = measure_lag(cluster);
+        cluster.replicas.iter_mut().for_each(|it| it.node.set_execution_request(true));
+        cluster.run_for(200 * MILLISECOND);
+        let requested_lag = measure_lag(cluster);
+        // The deferred follower gets the log every 100 ms, with a digest entry.
+        assert!(
+            requested_lag <= 140 * MILLISECOND && batch_lag > 140 * MILLISECOND,
+            "{requested_lag}, {batch_lag}"
+        );
+    });
 }

@@ -334,7 +334,7 @@ fn each_check_finds_a_planted_defect() {
         (Defect::ArbiterIgnoresRevision, EARLY_TAKEOVERS, Violation::TwoSenders),
         (Defect::VerifierConfirmsAll, ANY_FAULTS, Violation::Unverified),
         (Defect::CopyIsCertified, MINORITY_DAMAGE, Violation::DamagedOutput),
-        (Defect::PollMeansGone, DOUBLE_CRASH, Violation::AvoidableLoss),
+        (Defect::PollMeansReplicaNotFound, DOUBLE_CRASH, Violation::AvoidableLoss),
         (Defect::SealIsDropped, DOUBLE_CRASH, Violation::NoProgress),
     ] {
         // An assertion of the node may find the defect first.

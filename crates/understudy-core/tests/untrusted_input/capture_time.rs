@@ -27,7 +27,7 @@ fn the_wall_clock_skips_the_capture_and_no_later_file_request() {
         cluster.run_for(DELAY);
         cluster.wall_offset += DELAY;
         let now = cluster.get_time();
-        let primary = cluster.find_replica(Role::Primary).unwrap();
+        let primary = cluster.find_member(0).unwrap();
         primary.handle_event(now, ReplicaEvent::FileResolved(Ok(result)));
         cluster.run_round();
         assert_eq!(LATEST_WALL_TIME.take(), WallTime(1 << 60) + DELAY);
@@ -62,10 +62,10 @@ fn a_new_primary_continues_to_make_up_the_wall_time_of_slow_steps() {
         cluster.skip_time(SLOW_STEP_DURATION);
     }
     STEP_CPU_TIME.set(Duration::ZERO);
-    let old_primary = cluster.find_replica(Role::Primary).unwrap().get_id();
-    cluster.request_migration(Role::Primary);
+    let old_primary = cluster.find_member(0).unwrap().get_id();
+    cluster.request_migration(0);
     cluster.run_for(Duration::from_millis(300));
-    assert_ne!(cluster.find_replica(Role::Primary).unwrap().get_id(), old_primary);
+    assert_ne!(cluster.find_member(0).unwrap().get_id(), old_primary);
     let start = LATEST_WALL_TIME.get();
     cluster.run_for(Duration::from_millis(500));
     let advance = LATEST_WALL_TIME.get() - start;

@@ -28,7 +28,7 @@ fn count_rounds_until_answer(spare_mode: SpareMode, has_clock_pause: bool) -> us
 }
 
 #[test]
-fn primary_sends_nothing_after_a_clock_pause_until_the_backup_grants_a_new_lease() {
+fn primary_sends_nothing_after_a_clock_pause_until_its_followers_grant_a_new_lease() {
     for spare_mode in SPARE_MODES {
         assert_eq!(count_rounds_until_answer(spare_mode, false), 1);
         let round_count = count_rounds_until_answer(spare_mode, true);

@@ -9,17 +9,17 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Replica, ReplicaContext,
-    ReplicaEvent, Role, StartRequest, TransferKind, TransferProgress, answer_for_missing_replica,
+    ReplicaEvent, Role, SnapshotState, StartRequest, TransferKind, TransferProgress,
+    TransferRequest, answer_for_missing_replica,
 };
-use understudy_core::transfer::Refusal;
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::FileResult;
 use understudy_protocol::ids::{AgentId, MatchId, ReplicaId, Revision};
 use understudy_protocol::log::Record;
-use understudy_protocol::peer::{LogPosition, Offer, PeerBody, PeerMessage};
 use understudy_protocol::player::MAX_PACKET_BYTES;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, MatchRecord};
+use understudy_protocol::replication::{CpuPressure, Departure, Message};
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::{HostTime, WallTime};
@@ -82,12 +82,20 @@ impl Environment for Effects {
         WallTime(1 << 60) + self.wall_offset
     }
 
+    fn is_overdue(&self, _: AgentId) -> bool {
+        false
+    }
+
     fn get_health(&self, _: AgentId) -> PeerHealth {
         PeerHealth::Alive
     }
 
-    fn get_expected_pause(&self, _: AgentId) -> Duration {
-        Duration::ZERO
+    fn has_lossy_link(&self) -> bool {
+        false
+    }
+
+    fn get_cpu_pressure(&self) -> CpuPressure {
+        CpuPressure::Low
     }
 
     fn has_paused_since(&self, _: HostTime, _: HostTime) -> bool {
@@ -99,10 +107,6 @@ impl Environment for Effects {
     }
 
     fn measure_process_bytes(&self) -> Option<u64> {
-        None
-    }
-
-    fn read_process_cpu_time(&self) -> Option<Duration> {
         None
     }
 
@@ -132,7 +136,7 @@ impl Environment for Effects {
         (0..HOST_COUNT).map(create_host).find(|host| host.name == name)
     }
 
-    fn send_message(&mut self, _: &HostIdentity, message: &PeerMessage<'_>) {
+    fn send_message(&mut self, _: &HostIdentity, message: &Message<'_>) {
         self.messages.push(encode_value(message));
     }
 
@@ -154,21 +158,22 @@ impl Environment for Effects {
 struct Slot {
     replica: Box<Replica>,
     host: HostIdentity,
-    transfer_target: Option<HostIdentity>,
+    transfer: Option<Box<TransferRequest>>,
+    /// The records that its process has yet to run.
+    records: Vec<Vec<u8>>,
 }
 
 pub struct Cluster {
     pub mutator: Mutator,
     pub record: Option<Box<MatchRecord>>,
+    revision: Revision,
+    /// The number of stored records that omit a member of the preceding one.
+    pub removal_count: usize,
     pub completions: Vec<Completion>,
     pub player: Connection,
     pub staging_pass_count: usize,
     /// Whether queued transfers never begin.
     pub is_transfer_queue_blocked: bool,
-    /// A spare that offers itself from the target of the next queued transfer, which that refuses.
-    pub unknown_spare: Option<ReplicaId>,
-    /// The receivers of all dismissals.
-    pub dismissed_replicas: Vec<ReplicaId>,
     /// A host that receives the results before a member reads the record of the end.
     pub copy_host: Option<String>,
     /// The length of the longest copy of the console output.
@@ -177,8 +182,11 @@ pub struct Cluster {
     pub wall_offset: Duration,
     /// Whether the test supplies the results of file requests.
     pub defers_file_results: bool,
-    /// Whether the process of the backup finishes no step, and the arbiter does not answer.
+    /// Whether the processes of the followers finish no step, and the arbiter does not answer.
     pub is_frozen: bool,
+    /// Whether no process finishes its step for now.
+    pub are_processes_stopped: bool,
+    pub export_count: usize,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -201,6 +209,7 @@ impl Cluster {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            copy_count: Some(3),
             destinations: Vec::new(),
         };
         let claims = TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 1 };
@@ -217,34 +226,46 @@ impl Cluster {
         Self {
             mutator,
             record: None,
+            revision: Revision(0),
+            removal_count: 0,
             completions: Vec::new(),
             staging_pass_count: 0,
             is_transfer_queue_blocked: false,
-            unknown_spare: None,
-            dismissed_replicas: Vec::new(),
             copy_host: None,
             console_length: 0,
             wall_offset: Duration::ZERO,
             defers_file_results: false,
             is_frozen: false,
+            are_processes_stopped: false,
+            export_count: 0,
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
             cluster_key,
-            slots: vec![Slot { replica: Box::new(replica), host, transfer_target: None }],
+            slots: vec![Slot {
+                replica: Box::new(replica),
+                host,
+                transfer: None,
+                records: Vec::new(),
+            }],
             messages: VecDeque::new(),
         }
     }
 
-    /// Asks the replicas with `role` to leave.
-    pub fn request_migration(&mut self, role: Role) {
-        for slot in self.slots.iter_mut().filter(|slot| slot.replica.get_role() == role) {
-            slot.replica.handle_event(self.now, ReplicaEvent::RequestMigration(None));
+    /// Asks the member with `index` to leave.
+    pub fn request_migration(&mut self, index: usize) {
+        let (now, departure) = (self.now, Some(Departure::Migration(None)));
+        if let Some(replica) = self.find_member(index) {
+            replica.handle_event(now, ReplicaEvent::SetDeparture(departure));
         }
     }
 
-    pub fn find_replica(&mut self, role: Role) -> Option<&mut Replica> {
-        self.slots.iter_mut().map(|slot| &mut *slot.replica).find(|it| it.get_role() == role)
+    /// Returns the member with `index` in the record, or the only replica if there is no record.
+    pub fn find_member(&mut self, index: usize) -> Option<&mut Replica> {
+        let member =
+            self.record.as_ref().map(|it| it.list_members().nth(index).map(|it| it.replica));
+        let mut replicas = self.slots.iter_mut().map(|slot| &mut *slot.replica);
+        replicas.find(|replica| member.is_none_or(|id| id == Some(replica.get_id())))
     }
 
     pub fn has_backlogged_spare(&self) -> bool {
@@ -288,28 +309,18 @@ impl Cluster {
                 self.deliver_message(&bytes);
             }
         }
-        for mut slot in std::mem::take(&mut self.slots) {
+        for _ in 0..self.slots.len() {
+            let mut slot = self.slots.remove(0);
             self.advance_slot(&mut slot);
-            let Some(completion) = slot.replica.get_completion() else {
-                self.slots.push(slot);
-                continue;
-            };
-            self.completions.push(completion.clone());
-            let context =
-                create_context(&slot.host, &self.cluster_key, 1 + self.completions.len() as u64);
-            let spare = slot.replica.into_spare(self.now, &context);
-            self.slots.extend(spare.map(|replica| Slot {
-                replica,
-                host: slot.host,
-                transfer_target: None,
-            }));
+            match slot.replica.get_completion() {
+                Some(completion) => self.completions.push(completion.clone()),
+                None => self.slots.push(slot),
+            }
         }
     }
 
     fn deliver_message(&mut self, bytes: &[u8]) {
-        let Ok(message) = decode_value::<PeerMessage<'_>>(bytes) else { return };
-        self.dismissed_replicas
-            .extend((message.body == PeerBody::Dismissed).then_some(message.receiver));
+        let Ok(message) = decode_value::<Message<'_>>(bytes) else { return };
         let slot = self.slots.iter_mut().find(|slot| slot.replica.get_id() == message.receiver);
         let reply = match slot {
             Some(slot) => slot.replica.handle_message(self.now, message),
@@ -333,10 +344,11 @@ impl Cluster {
             self.player.handle_packet(self.now, slot.host.player_address, &mut packet);
         }
         if self.is_frozen {
-            effects.records.retain(|_| slot.replica.get_role() != Role::Backup);
+            effects.records.retain(|_| slot.replica.get_role() == Role::Primary);
             effects.actions.clear();
         }
-        for record in effects.records {
+        slot.records.extend(effects.records);
+        for record in slot.records.extract_if(.., |_| !self.are_processes_stopped) {
             let output = (self.program)(&Record::decode_bytes(&record).unwrap());
             let output = self.mutator.mutate_bytes(Target::StepOutput, output);
             slot.replica.handle_step_output(self.now, &output);
@@ -351,11 +363,13 @@ impl Cluster {
     fn perform_action(&mut self, slot: &mut Slot, action: Action) -> Option<ReplicaEvent> {
         Some(match action {
             Action::ReadRecord | Action::RestoreRecord { .. } => self.read_record(),
-            Action::ProbeWrite { .. } => ReplicaEvent::WriteProbed { is_stored: true },
-            Action::SwapRecord { expected, mut record } => {
+            Action::SwapRecord { expected, mut record, .. } => {
                 record.end.iter_mut().for_each(|end| end.copy_hosts.extend(self.copy_host.clone()));
-                if expected.0 == self.record.as_ref().map_or(0, |stored| stored.epoch.0) {
-                    self.record = Some(record);
+                if expected == self.revision {
+                    let has_removal = (self.record.iter().flat_map(|it| it.list_members()))
+                        .any(|previous| record.list_members().all(|member| member != previous));
+                    self.removal_count += usize::from(has_removal);
+                    (self.record, self.revision) = (Some(record), Revision(expected.0 + 1));
                 }
                 self.read_record()
             }
@@ -367,54 +381,54 @@ impl Cluster {
                 is_present: false,
             },
             Action::StartTransfer(request)
-                if self.is_transfer_queue_blocked && request.kind.is_queued() =>
+                if self.is_transfer_queue_blocked && request.transfer.kind.is_queued() =>
             {
                 return None;
             }
-            Action::StartTransfer(request)
-                if request.kind.is_queued() && self.unknown_spare.is_some() =>
-            {
-                let (sender, receiver) = (self.unknown_spare.take()?, slot.replica.get_id());
-                let position = Some(LogPosition::default());
-                let body = PeerBody::Offer(Box::new(Offer {
-                    host: request.target,
-                    position,
-                    is_attached: false,
-                }));
-                let epoch = slot.replica.get_epoch();
-                slot.replica
-                    .handle_message(self.now, PeerMessage { sender, receiver, epoch, body });
-                ReplicaEvent::Transfer(
-                    request.replica,
-                    TransferProgress::Refused(Refusal::HasSpare(sender)),
-                )
-            }
-            Action::StartTransfer(request) if request.kind == TransferKind::Staging => {
+            Action::StartTransfer(request) if request.transfer.kind == TransferKind::Staging => {
                 self.staging_pass_count += 1;
                 let progress = TransferProgress::Delivered { byte_count: 1 << 20 };
-                ReplicaEvent::Transfer(request.replica, progress)
+                ReplicaEvent::Transfer(request.transfer.id, progress)
             }
             Action::StartTransfer(request) => {
-                slot.transfer_target = Some(request.target);
-                ReplicaEvent::Transfer(request.replica, TransferProgress::TargetReady)
+                let id = slot.transfer.insert(request).transfer.id;
+                ReplicaEvent::Transfer(id, TransferProgress::TargetReady)
             }
-            Action::SendSnapshot { replica: id, state, .. } => {
-                let host = slot.transfer_target.take()?;
-                let context = create_context(&host, &self.cluster_key, id.0);
+            Action::SendSnapshot { state, .. } => {
+                let request = slot.transfer.take()?;
                 let state = self.mutator.mutate_bytes(Target::Seed, state);
-                let Ok(replica) = Replica::from_snapshot(self.now, &context, &state) else {
-                    return Some(ReplicaEvent::Transfer(id, TransferProgress::Failed));
+                let progress = match self.load_snapshot(&request, &state) {
+                    Some(()) => TransferProgress::Delivered { byte_count: 0 },
+                    None => TransferProgress::Failed,
                 };
-                self.slots.push(Slot { replica: Box::new(replica), host, transfer_target: None });
-                ReplicaEvent::Transfer(id, TransferProgress::Delivered { byte_count: 0 })
+                ReplicaEvent::Transfer(request.transfer.id, progress)
+            }
+            Action::ExportFiles => {
+                self.export_count += 1;
+                return None;
             }
             _ => return None,
         })
     }
 
+    fn load_snapshot(&mut self, request: &TransferRequest, state: &[u8]) -> Option<()> {
+        if let Some(id) = request.transfer.replaced {
+            let slot = self.slots.iter_mut().find(|slot| slot.replica.get_id() == id)?;
+            return slot
+                .replica
+                .load_snapshot(self.now, SnapshotState::decode_bytes(state).ok()?)
+                .ok();
+        }
+        let host = request.target.clone();
+        let context = create_context(&host, &self.cluster_key, request.transfer.id.0);
+        let replica = Box::new(Replica::from_snapshot(self.now, &context, state).ok()?);
+        self.slots.push(Slot { replica, host, transfer: None, records: Vec::new() });
+        Some(())
+    }
+
     fn read_record(&self) -> ReplicaEvent {
         ReplicaEvent::ArbiterReply(match &self.record {
-            Some(record) => ArbiterReply::Found(record.clone(), Revision(record.epoch.0)),
+            Some(record) => ArbiterReply::Found(record.clone(), self.revision),
             None => ArbiterReply::Missing,
         })
     }

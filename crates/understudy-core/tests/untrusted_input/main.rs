@@ -9,14 +9,14 @@ mod host_limits;
 mod memory;
 mod mutator;
 mod spare_backlog;
-mod spare_offer;
+mod stop_within_step;
 
 use std::time::Duration;
 
 use understudy_client::{CloseReason, DisconnectReason};
-use understudy_core::replica::{Completion, Role, StartFailure};
+use understudy_core::replica::{Completion, StartFailure};
 use understudy_protocol::codec::{encode_into, encode_value};
-use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::ids::{Epoch, PlayerIndex};
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
 use understudy_protocol::program::ExitStatus;
@@ -30,6 +30,9 @@ const SPARE_MODES: [SpareMode; 2] = [SpareMode::Replay, SpareMode::Pages];
 const SEED_COUNT: u64 = 1500;
 const TICK_DURATION: Duration = Duration::from_millis(10);
 const MIGRATION_COUNT: u8 = 6;
+
+/// Four of the migrations move the primary.
+const LAST_EPOCH: Epoch = Epoch(5);
 
 fn create_status(record: &Record<'_>) -> StepStatus {
     let next_timer = Some(record.header.time + TICK_DURATION);
@@ -59,36 +62,40 @@ fn run_echo_step(record: &Record<'_>) -> Vec<u8> {
     bytes
 }
 
-/// Plays through migrations of both members.
+/// Plays through migrations of the primary and of a follower.
 fn run_migrations(spare_mode: SpareMode, target: Target, seed: u64) -> Cluster {
     let mut cluster = Cluster::start_match(run_echo_step, spare_mode, Mutator::new(target, seed));
     cluster.run_for(Duration::from_millis(300));
     for number in 1..=MIGRATION_COUNT {
         // A player that an altered value has disconnected cannot send.
         _ = cluster.player.send_input(&[number]);
-        cluster.request_migration(if number % 3 == 0 { Role::Backup } else { Role::Primary });
-        cluster.run_for(Duration::from_millis(200));
+        cluster.request_migration(usize::from(number % 3 == 0));
+        // A primary hands over before it is replaced, which takes up to 600 ms in all.
+        cluster.run_for(Duration::from_millis(650));
     }
     cluster
 }
 
-fn has_applied_all_inputs(cluster: &Cluster) -> bool {
-    cluster.player.get_acknowledged_input_count() == u64::from(MIGRATION_COUNT)
+/// The number of acknowledged inputs, the epoch of a running match, and the number of members that have left.
+type Summary = (u64, Option<Epoch>, usize);
+
+const EXPECTED_SUMMARY: Summary =
+    (MIGRATION_COUNT as u64, Some(LAST_EPOCH), MIGRATION_COUNT as usize);
+
+fn summarize_run(cluster: Cluster) -> Summary {
+    let epoch = cluster.record.filter(|record| record.end.is_none()).map(|record| record.epoch);
+    (cluster.player.get_acknowledged_input_count(), epoch, cluster.removal_count)
 }
 
 /// Asserts that the mutations were strong enough to be noticed, and weak enough to let runs go on.
 fn fuzz_input(spare_mode: SpareMode, target: Target) {
-    let summarize_run = |cluster: Cluster| {
-        (has_applied_all_inputs(&cluster), cluster.record.map(|record| record.epoch))
-    };
     let cluster = run_migrations(spare_mode, Target::Nothing, 0);
     assert_eq!(cluster.staging_pass_count > 0, spare_mode == SpareMode::Pages);
-    let expected = summarize_run(cluster);
-    assert!(expected.0 && expected.1.unwrap().0 == 1 + u64::from(MIGRATION_COUNT), "{expected:?}");
+    assert_eq!(summarize_run(cluster), EXPECTED_SUMMARY);
     let is_unaffected = |&seed: &u64| {
         let result =
             std::panic::catch_unwind(|| summarize_run(run_migrations(spare_mode, target, seed)));
-        result.unwrap_or_else(|_| panic!("{spare_mode:?}, seed {seed} panics")) == expected
+        result.unwrap_or_else(|_| panic!("{spare_mode:?}, seed {seed} panics")) == EXPECTED_SUMMARY
     };
     let unaffected_count = (0..SEED_COUNT).filter(is_unaffected).count() as u64;
     assert!((1..SEED_COUNT).contains(&unaffected_count), "{unaffected_count}");
@@ -120,13 +127,7 @@ fn replayed_peer_messages_change_no_outcome() {
     for spare_mode in SPARE_MODES {
         for seed in 0..200 {
             let cluster = run_migrations(spare_mode, Target::Replay, seed);
-            assert!(has_applied_all_inputs(&cluster), "{spare_mode:?}, seed {seed}");
-            let record = cluster.record.unwrap();
-            assert_eq!(
-                (record.epoch.0, record.end),
-                (1 + u64::from(MIGRATION_COUNT), None),
-                "{spare_mode:?}, seed {seed}"
-            );
+            assert_eq!(summarize_run(cluster), EXPECTED_SUMMARY, "{spare_mode:?}, seed {seed}");
         }
     }
 }
@@ -161,7 +162,7 @@ fn a_flood_of_steps_before_listening_fails_the_start() {
         };
         let mut cluster =
             Cluster::start_match(run_step, spare_mode, Mutator::new(Target::Nothing, 0));
-        (0..400_000).for_each(|_| cluster.run_round());
+        (0..800_000).for_each(|_| cluster.run_round());
         let completions = &cluster.completions[..];
         assert!(matches!(
             completions,

@@ -177,19 +177,6 @@ fn two_loops_of_cpython_have_separate_estimates() {
 }
 
 #[test]
-#[should_panic(expected = "X8")]
-fn two_loops_with_one_call_stack_have_separate_estimates() {
-    let run = run_mixed_reads("one_stack 1000 1 90");
-    let job_time = run.cpu_time / run.job_counts.iter().sum::<u64>() as u32;
-    let budget_time = job_time * find_median(run.job_counts) as u32;
-    let microseconds = find_median(run.read_microseconds);
-    assert!(
-        budget_time < Duration::from_millis(10) && microseconds < 1_000,
-        "X8: 5 ms took {budget_time:?}, and 1,000 reads measured {microseconds} µs"
-    );
-}
-
-#[test]
 fn an_occasional_budget_ends_early_in_a_light_server_with_many_reads() {
     for order in ["reads_first", "budget_first", "one_site"] {
         let run = run_mixed_reads(&format!("{order} 300 400 1200"));
@@ -287,4 +274,21 @@ fn a_tick_measures_a_parallel_loop_that_fits_in_one_slice() {
     check_parallel_loop("1 5000000", 60);
     check_parallel_loop("4 5000000", 60);
     check_parallel_loop("16 5000000", 60);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "X8: 5 ms took")]
+    fn two_loops_with_one_call_stack_have_separate_estimates() {
+        let run = run_mixed_reads("one_stack 1000 1 90");
+        let job_time = run.cpu_time / run.job_counts.iter().sum::<u64>() as u32;
+        let budget_time = job_time * find_median(run.job_counts) as u32;
+        let microseconds = find_median(run.read_microseconds);
+        assert!(
+            budget_time < Duration::from_millis(10) && microseconds < 1_000,
+            "X8: 5 ms took {budget_time:?}, and 1,000 reads measured {microseconds} µs"
+        );
+    }
 }

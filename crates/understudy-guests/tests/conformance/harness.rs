@@ -32,6 +32,13 @@ impl Guest {
         Self { program, _directory: directory }
     }
 
+    /// Creates a guest for an installed program, which is the first of `arguments`.
+    pub fn from_arguments(arguments: &[&str]) -> Self {
+        let program =
+            ProgramSpec::new(arguments[0], arguments[1..].iter().map(|&it| it.into()).collect());
+        Self { program, _directory: TempDir::new().unwrap() }
+    }
+
     /// Checks that the program ends with `expected_status` and prints the same in every mode.
     pub fn check_conformance(&self, expected_status: ExitStatus) -> Transcript {
         let native_stdout = self.run_natively(&expected_status);

@@ -153,7 +153,6 @@ fn unsupported_calls_fail_and_are_reported_once_by_name() {
         "perf_event_open",
         "shmget",
         "syscall 1000",
-        "fork (child processes)",
         "writable shared mapping of a part of a file that is mapped twice",
     ];
     assert_eq!(transcript.unsupported_features, expected);

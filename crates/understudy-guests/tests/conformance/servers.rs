@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use understudy_guests::build::{ServerKind, build_server};
 use understudy_guests::protocol::PlayerChecker;
+use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
 use crate::harness::{TIMEOUT, check_replay};
@@ -17,7 +18,11 @@ const RESTORE_COUNT: u64 = 25;
 fn check_server(kind: ServerKind) {
     let output_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("conformance");
     std::fs::create_dir_all(&output_directory).unwrap();
-    let program = build_server(kind, 4000, &output_directory).unwrap();
+    play_match(&build_server(kind, 4000, &output_directory).unwrap(), INPUT_COUNT);
+}
+
+/// Checks `input_count` inputs of four players, the tick rate and the replay. The match continues.
+pub fn play_match(program: &ProgramSpec, input_count: u64) -> LocalRunner {
     let options = RunnerOptions { digest_interval: Some(4), ..RunnerOptions::default() };
     let mut runner = LocalRunner::new(program.clone(), options).unwrap();
     runner.run_until(TIMEOUT, |transcript| transcript.stdout.ends_with(b"ready\n")).unwrap();
@@ -25,7 +30,7 @@ fn check_server(kind: ServerKind) {
     let ports = program.ports.repeat(2).into_iter();
     let mut players: Vec<_> =
         ports.map(|port| (runner.join_player(port), PlayerChecker::default())).collect();
-    for _ in 0..INPUT_COUNT {
+    for _ in 0..input_count {
         for (player, checker) in &mut players {
             runner.send_input(*player, checker.create_input().as_bytes());
         }
@@ -39,9 +44,12 @@ fn check_server(kind: ServerKind) {
     for (player, checker) in &mut players {
         checker.check_bytes(&transcript.get_player(*player).updates.concat()).unwrap();
         assert_eq!(checker.count_pending_inputs(), 0);
-        assert!((297..=306).contains(&checker.get_update_count()), "not 30 Hz: {checker:?}");
+        let tick_count = input_count * 3 / 5;
+        let is_30_hz = (tick_count - 3..=tick_count + 6).contains(&checker.get_update_count());
+        assert!(is_30_hz, "not 30 Hz: {checker:?}");
     }
     check_replay(&runner, transcript.status.step.0 / RESTORE_COUNT);
+    runner
 }
 
 #[test]

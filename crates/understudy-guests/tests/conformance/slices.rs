@@ -1,57 +1,126 @@
 //! A background thread shares the core with the tick, and its time slices end equally in every replica.
 
+#[path = "../support/runner_player.rs"]
+mod runner_player;
+
 use std::time::Duration;
 
-use understudy_protocol::program::ExitStatus::Exited;
-use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
+use runner_player::RunnerPlayer;
+use tempfile::TempDir;
+use understudy_guests::jobs::{
+    JobPlayer, SocketPlayer, WARM_UP_TIME, build_job_server, find_free_port,
+};
+use understudy_protocol::program::{Port, ProgramSpec, Transport};
+use understudy_supervisor::runner::{LocalRunner, PlayerTranscript, RunnerOptions};
 
-use crate::harness::{Guest, TIMEOUT, check_replay};
+use crate::harness::{TIMEOUT, check_replay};
 
 const RESTORE_COUNT: u64 = 6;
+const MAX_GAP: Duration = Duration::from_millis(45);
 
-/// Runs the `command` of a program like `background_job.c`. Returns the longest gap between its ticks.
-fn check_background_job(command: &str) -> Duration {
-    let guest = Guest::build_command(command);
-    let options = RunnerOptions {
-        measures_computation: true,
-        digest_interval: Some(4),
-        ..RunnerOptions::default()
-    };
-    let mut runner = LocalRunner::new(guest.program.clone(), options).unwrap();
-    runner.run_until(TIMEOUT, |transcript| transcript.status.exit_status.is_some()).unwrap();
-    let transcript = runner.get_transcript();
-    let stderr = String::from_utf8_lossy(&transcript.stderr);
-    assert_eq!(transcript.status.exit_status, Some(Exited(0)), "{stderr}");
-    assert_eq!(String::from_utf8_lossy(&transcript.stdout), guest.run_natively(&Exited(0)));
-    assert!(transcript.slice_count >= 50, "only {} slices", transcript.slice_count);
-    check_replay(&runner, transcript.status.step.0 / RESTORE_COUNT);
-    Duration::from_micros(stderr.split_whitespace().nth(1).unwrap().parse().unwrap())
+fn build_server(command: &str) -> (ProgramSpec, TempDir) {
+    let directory = TempDir::new().unwrap();
+    (build_job_server(command, find_free_port().unwrap(), directory.path()).unwrap(), directory)
 }
 
-#[test]
-fn a_background_job_delays_no_tick() {
-    for arguments in ["sort 150", "sum 3000", "copy 300"] {
-        let gap = check_background_job(&format!("background_job.c {arguments}"));
-        assert!(gap <= Duration::from_millis(45), "{arguments}: a gap of {gap:?}");
+/// Runs the job of `command` after `warm_up_time`. Returns the longest gap between the updates meanwhile.
+fn check_background_job(command: &str, warm_up_time: Duration) -> Duration {
+    let (program, _directory) = build_server(command);
+    let expected = SocketPlayer::start_native_server(&program).unwrap().run_job().unwrap();
+    let options = RunnerOptions { digest_interval: Some(4), ..RunnerOptions::default() };
+    let mut player = RunnerPlayer::start_server(&program, options).unwrap();
+    player.play_for(warm_up_time).unwrap();
+    let first_slice_count = player.runner.get_transcript().slice_count;
+    let report = player.run_job().unwrap();
+    assert_eq!(report.update, expected.update);
+    let transcript = player.runner.get_transcript();
+    let slice_count = transcript.slice_count - first_slice_count;
+    assert!(slice_count >= 50, "{command}: only {slice_count} slices, {report}");
+    check_replay(&player.runner, transcript.status.step.0 / RESTORE_COUNT);
+    report.longest_gap
+}
+
+fn check_jobs_in_c(jobs: &[&str], warm_up_time: Duration) {
+    for job in jobs {
+        let gap = check_background_job(&format!("background_job.c {job}"), warm_up_time);
+        assert!(gap <= MAX_GAP, "{job}: a gap of {gap:?}");
     }
 }
 
 #[test]
+fn a_background_job_delays_no_tick() {
+    check_jobs_in_c(&["sort 150", "sum 3000", "copy 300"], Duration::ZERO);
+}
+
+#[test]
+fn a_background_job_of_large_syscalls_delays_no_tick() {
+    check_jobs_in_c(&["read 200", "random 200", "map 500"], Duration::ZERO);
+}
+
+#[test]
+fn the_first_job_of_a_worker_with_short_runs_delays_no_tick() {
+    check_jobs_in_c(&["sort 150"], WARM_UP_TIME);
+}
+
+#[test]
+fn a_background_job_is_neither_a_hang_nor_an_overload() {
+    let (mut program, _directory) = build_server("background_job.c sum 1000000000");
+    program.hang_timeout_seconds = 1;
+    let mut player = RunnerPlayer::start_server(&program, RunnerOptions::default()).unwrap();
+    player.send_text("job").unwrap();
+    player.play_for(Duration::from_secs(3)).unwrap();
+    let monitor = player.runner.finish_measuring();
+    assert!(monitor.get_step_times().total > Duration::from_secs(2));
+    assert_eq!(monitor.get_report(), None);
+}
+
+/// The threads of Redis spin for each other in each round. On one core of Linux that takes about 8 ms.
+#[test]
+fn threads_of_redis_that_spin_for_each_other_hand_over_within_a_slice() {
+    const ROUND_COUNT: u32 = 100;
+    const PLAYER_COUNT: u32 = 50;
+    let port = Port { transport: Transport::Tcp, number: 6379 };
+    let arguments = ["--io-threads", "2", "--protected-mode", "no", "--save", ""];
+    let program = ProgramSpec {
+        ports: vec![port],
+        ..ProgramSpec::new("/usr/bin/redis-server", arguments.map(String::from).into())
+    };
+    let options = RunnerOptions { measures_computation: true, ..RunnerOptions::default() };
+    let mut runner = LocalRunner::new(program, options).unwrap();
+    runner.run_until(TIMEOUT, |transcript| !transcript.listening_ports.is_empty()).unwrap();
+    let players = Vec::from_iter((0..PLAYER_COUNT).map(|_| runner.join_player(port)));
+    runner.run_for(Duration::from_secs(1)).unwrap();
+    let start_time = runner.get_elapsed_time();
+    for round in 1..=ROUND_COUNT {
+        for &player in &players {
+            runner.send_input(player, format!("INCR {}\r\n", player.0).as_bytes());
+        }
+        let reply = format!(":{round}\r\n").into_bytes();
+        let has_reply = |player: &PlayerTranscript| player.updates.last() == Some(&reply);
+        runner.run_until(TIMEOUT, |transcript| transcript.players.iter().all(has_reply)).unwrap();
+    }
+    let round_time = (runner.get_elapsed_time() - start_time) / ROUND_COUNT;
+    println!("a round takes {round_time:?}");
+    assert!(round_time <= Duration::from_millis(16));
+    check_replay(&runner, runner.get_transcript().status.step.0 / RESTORE_COUNT);
+}
+
+#[test]
 fn slices_of_cpython_are_exact() {
-    check_background_job("background_job.py 200");
+    check_background_job("background_job.py 200", WARM_UP_TIME);
 }
 
 #[test]
 fn slices_of_go_are_exact() {
-    check_background_job("background_job.go 30");
+    check_background_job("background_job.go 30", WARM_UP_TIME);
 }
 
 #[test]
 fn slices_of_node_are_exact() {
-    check_background_job("background_job.mjs 40");
+    check_background_job("background_job.mjs 40", WARM_UP_TIME);
 }
 
 #[test]
 fn slices_of_java_are_exact() {
-    check_background_job("BackgroundJob.java 60");
+    check_background_job("BackgroundJob.java 60", WARM_UP_TIME);
 }

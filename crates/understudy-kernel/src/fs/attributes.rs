@@ -1,12 +1,12 @@
 //! Permissions, owners and times.
 
+use understudy_protocol::files::Owner;
 use understudy_protocol::log::MachineVersion;
 
 use super::node::{NodeId, Timestamp, convert_wall_time};
 use super::resolve::{Location, Target};
 use crate::context::Context;
 use crate::failure::*;
-use crate::identity::{GROUP_ID, USER_ID};
 
 /// The layout of the two times of `utime`, `utimes` and `utimensat`.
 #[derive(Debug, Clone, Copy)]
@@ -20,18 +20,22 @@ impl Context<'_> {
     pub fn handle_access(&mut self, target: Target, mode: i32) -> SyscallResult {
         check_condition(mode & !0o7 == 0, EINVAL)?;
         let (id, _) = self.resolve_target(target)?;
-        self.kernel.file_system.nodes[id].check_access(mode).map(|()| 0)
+        self.kernel.file_system.check_access(id, mode).map(|()| 0)
     }
 
     fn resolve_owned_target(&mut self, target: Target) -> SyscallResult<(NodeId, Location)> {
+        let (id, location) = self.resolve_changed_target(target)?;
+        check_condition(self.kernel.file_system.acts_as_owner(id), EPERM)?;
+        Ok((id, location))
+    }
+
+    fn resolve_changed_target(&mut self, target: Target) -> SyscallResult<(NodeId, Location)> {
         if let Target::Descriptor(descriptor) = target
             && self.kernel.machine_version >= MachineVersion::Third
         {
             self.kernel.get_file(descriptor)?;
         }
-        let (id, location) = self.resolve_target(target)?;
-        check_condition(self.kernel.file_system.nodes[id].is_owned, EPERM)?;
-        Ok((id, location))
+        self.resolve_target(target)
     }
 
     /// Sets the change time of `id`, and reports inotify `event`.
@@ -50,7 +54,6 @@ impl Context<'_> {
         Ok(0)
     }
 
-    /// Accepts only the current owner and group, since the user has no other.
     pub fn handle_chown(&mut self, target: Target, user_id: i32, group_id: i32) -> SyscallResult {
         if (user_id, group_id) == (-1, -1) {
             let (id, _) = self.resolve_target(target)?;
@@ -58,9 +61,14 @@ impl Context<'_> {
             return Ok(0);
         }
         let (id, location) = self.resolve_owned_target(target)?;
-        let is_unchanged =
-            [-1, USER_ID as i32].contains(&user_id) && [-1, GROUP_ID as i32].contains(&group_id);
-        check_condition(is_unchanged, EPERM)?;
+        let current = self.kernel.file_system.nodes[id].owner;
+        let select_id =
+            |requested, current| if requested == -1 { current } else { requested as u32 };
+        let owner = Owner {
+            user_id: select_id(user_id, current.user_id),
+            group_id: select_id(group_id, current.group_id),
+        };
+        self.kernel.file_system.change_owner(id, owner)?;
         if self.kernel.machine_version >= MachineVersion::Third {
             self.record_attribute_change(&location, id, libc::IN_ATTRIB);
         }
@@ -90,7 +98,14 @@ impl Context<'_> {
             [false, true] => libc::IN_MODIFY,
             [false, false] => return Ok(0),
         };
-        let (id, location) = self.resolve_owned_target(target)?;
+        let (id, location) = self.resolve_changed_target(target)?;
+        let file_system = &self.kernel.file_system;
+        if !file_system.acts_as_owner(id) {
+            // Every user with write permission may set both times to the present.
+            let is_present = times.iter().all(|time| time[1] == libc::UTIME_NOW);
+            check_condition(file_system.has_image && is_present, EPERM)?;
+            file_system.check_access(id, libc::W_OK)?;
+        }
         let now = convert_wall_time(self.guest.get_wall_time());
         let select_time = |requested: Timestamp, current: Timestamp| match requested[1] {
             libc::UTIME_NOW => Ok(now),

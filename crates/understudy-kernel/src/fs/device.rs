@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::output::{ConsoleStream, Output};
 use understudy_protocol::time::WallTime;
 
-use super::node::{Node, NodeKind};
+use super::node::NodeKind;
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
 use crate::failure::*;
@@ -55,8 +55,8 @@ impl Device {
 
 impl Kernel {
     pub(crate) fn open_standard_stream(&mut self, device: Device, now: WallTime) -> FileId {
-        let node =
-            self.file_system.nodes.insert(Node::new_owned(NodeKind::Device(device), 0o600, now));
+        let node = self.file_system.create_user_node(NodeKind::Device(device), 0o600, now);
+        let node = self.file_system.nodes.insert(node);
         let access_mode = if device == Device::Stdin { libc::O_RDONLY } else { libc::O_WRONLY };
         self.create_file(
             Object::Node(NodeFile::new_unlinked(format!("pipe:[{}]", node + 1))),

@@ -89,7 +89,7 @@ impl Context<'_> {
         let file_system = &mut self.kernel.file_system;
         let other_reference_count = file_system.nodes[node].reference_count
             - 1
-            - u32::from(node == file_system.working_directory);
+            - u32::from(node == self.kernel.process.working_directory);
         let directory = file_system.get_directory_mut(node);
         let file = self.kernel.files[id].get_node_file();
         if file.offset == 0 && other_reference_count == 0 {
@@ -123,7 +123,7 @@ impl Context<'_> {
 
     pub fn handle_getcwd(&mut self, address: u64, capacity: u64) -> SyscallResult {
         let file_system = &self.kernel.file_system;
-        let mut path = file_system.get_directory_path(file_system.working_directory)?;
+        let mut path = file_system.get_directory_path(self.kernel.process.working_directory)?;
         path.push(0);
         check_condition(path.len() as u64 <= capacity, ERANGE)?;
         self.write_value(address, path.as_slice()).map(|()| path.len())
@@ -142,9 +142,9 @@ impl Context<'_> {
     fn set_working_directory(&mut self, node: NodeId) -> SyscallResult {
         let file_system = &mut self.kernel.file_system;
         file_system.get_directory(node)?;
-        file_system.nodes[node].check_access(libc::X_OK)?;
+        file_system.check_access(node, libc::X_OK)?;
         file_system.nodes[node].reference_count += 1;
-        let previous = std::mem::replace(&mut file_system.working_directory, node);
+        let previous = std::mem::replace(&mut self.kernel.process.working_directory, node);
         self.release_node(previous);
         Ok(0)
     }

@@ -117,6 +117,7 @@ impl Kernel {
                 entries.push(WrittenEntry { path, permissions, modified, kind });
             }
         }
+        self.list_core_file(&mut entries);
         entries
     }
 

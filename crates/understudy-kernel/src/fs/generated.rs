@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use understudy_protocol::log::MachineVersion;
 
+use super::data::FileData;
+use super::node::{NodeId, NodeKind};
 use super::process;
 use super::system::SYSTEM_FILES;
 use crate::buffers::Buffers;
 use crate::context::Context;
 use crate::failure::*;
-use crate::guest::{ProcessFile, ThreadId};
+use crate::guest::{ProcessFile, ProcessId, ThreadId};
 use crate::identity::*;
 use crate::net::interfaces::{INTERFACES, Interface};
 use crate::open_file::FileId;
@@ -18,19 +20,23 @@ pub(super) enum Content {
     Text(&'static str),
     Computed(fn(&mut Context<'_>) -> String),
     /// The content for the process, or for the thread in whose directory the file is.
-    Task(fn(&mut Context<'_>, Option<ThreadId>) -> SyscallResult<String>),
+    Task(fn(&mut Context<'_>, ProcessId, Option<ThreadId>) -> SyscallResult<String>),
+    /// The content for the process, also in the directory of a thread.
+    Process(fn(&mut Context<'_>, ProcessId) -> SyscallResult<String>),
     /// One line about the network interface in whose directory the file is.
     Interface(fn(&Interface) -> String),
     Runtime(ProcessFile),
 }
 
-use Content::{Computed, Runtime, Task, Text};
+use Content::{Computed, Process, Runtime, Task, Text};
 
 /// A read-only file whose content is produced when it is read.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct GeneratedFile {
     /// The index in [`iterate_files`].
     pub index: u16,
+    /// The process in whose directory the file is, if any.
+    pub process: ProcessId,
     pub thread: Option<ThreadId>,
 }
 
@@ -50,11 +56,15 @@ pub(super) fn iterate_files() -> impl Iterator<Item = (&'static str, &'static st
 }
 
 /// Returns the file `name` of `/proc/self/task/<thread>`, if it differs between threads.
-pub(super) fn find_thread_file(name: &str, thread: ThreadId) -> Option<GeneratedFile> {
+pub(super) fn find_thread_file(
+    name: &str,
+    process: ProcessId,
+    thread: ThreadId,
+) -> Option<GeneratedFile> {
     let mut files = iterate_files();
     let index =
         files.position(|(_, other, content)| other == name && matches!(content, Task(_)))?;
-    Some(GeneratedFile { index: index as u16, thread: Some(thread) })
+    Some(GeneratedFile { index: index as u16, process, thread: Some(thread) })
 }
 
 pub(super) const CPU_RANGE: Content = Computed(|_| format_cpu_range() + "\n");
@@ -99,7 +109,7 @@ const FIRST_FILES: &[(&str, Content)] = &[
     ("/proc/self/mounts", Text("tmpfs / tmpfs rw 0 0\n")),
     ("/proc/self/smaps", Runtime(ProcessFile::DetailedMaps)),
     ("/proc/self/stat", Task(process::format_statistics)),
-    ("/proc/self/statm", Computed(process::format_page_counts)),
+    ("/proc/self/statm", Process(process::format_page_counts)),
     ("/proc/self/status", Task(process::format_status)),
     ("/proc/sys/fs/file-max", Computed(|_| format!("{MAX_DESCRIPTOR_COUNT}\n"))),
     ("/proc/sys/kernel/hostname", Computed(|_| format!("{HOST_NAME}\n"))),
@@ -150,7 +160,9 @@ fn format_resolver_configuration(context: &mut Context<'_>) -> String {
 
 fn format_processors(context: &mut Context<'_>) -> String {
     if context.kernel.machine_version > MachineVersion::First {
-        let text = context.guest.read_process_file(ProcessFile::Processor);
+        let text = context
+            .guest
+            .read_process_file(context.kernel.process.get_selected_id(), ProcessFile::Processor);
         return String::from_utf8_lossy(&text).into_owned();
     }
     let format_processor = |index| {
@@ -202,13 +214,36 @@ impl Context<'_> {
         Ok(match *content {
             Text(text) => text.into(),
             Computed(compute) => compute(self).into(),
-            Task(compute) => compute(self, file.thread)?.into(),
+            Task(compute) => compute(self, file.process, file.thread)?.into(),
+            Process(compute) => compute(self, file.process)?.into(),
             Content::Interface(compute) => {
                 let interface = INTERFACES.iter().find(|it| directory.ends_with(it.name));
                 (compute(interface.ok_or(ENODEV)?) + "\n").into()
             }
-            Runtime(file) => self.guest.read_process_file(file),
+            Runtime(kind) => self.guest.read_process_file(file.process, kind),
         })
+    }
+
+    /// Turns node `id` into an ordinary file of root if it is a generated file in the `/etc` of an image, since
+    /// root can change those in a container.
+    pub(super) fn store_generated_file(&mut self, id: NodeId) -> SyscallResult<()> {
+        let file_system = &self.kernel.file_system;
+        let NodeKind::Generated(file) = file_system.nodes[id].kind else { return Ok(()) };
+        if !file_system.has_image || file.get_definition().0 != "/etc" {
+            return Ok(());
+        }
+        let content = self.generate_content(file)?;
+        let file_system = &mut self.kernel.file_system;
+        file_system.nodes[id].kind = NodeKind::Regular(FileData::default());
+        if file_system.write_data(self.guest, id, 0, &content).is_ok() {
+            let node = &mut file_system.nodes[id];
+            (node.permissions, node.is_protected, node.is_written) = (0o644, false, false);
+        } else {
+            // At the memory limit the file stays readable.
+            file_system.get_data_mut(id).set_size(self.guest, 0);
+            file_system.nodes[id].kind = NodeKind::Generated(file);
+        }
+        Ok(())
     }
 
     /// Returns the size that `stat` reports, which is 0 in `/proc` and `/sys`.

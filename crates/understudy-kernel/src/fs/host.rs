@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use understudy_protocol::files::index::{EntryBody, TreeIndex};
 use understudy_protocol::files::{
-    ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
+    ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult, Owner,
     ResolvedPaths,
 };
 use understudy_protocol::log::MachineVersion;
@@ -68,6 +68,8 @@ struct StaleAnswers {
 pub(super) struct HostCache {
     /// The declared paths. The user of the match owns them, so the overlay accepts writes there.
     owned_paths: BTreeSet<ByteBuf>,
+    /// The user of the first process.
+    path_owner: Owner,
     /// The virtual directories that are symbolic links on the host. Their host entries appear as links
     /// to the canonical paths, so that a file has one node.
     linked_directories: Vec<NodeId>,
@@ -88,11 +90,16 @@ pub(super) struct HostCache {
 }
 
 impl HostCache {
-    pub fn new<'a>(owned_paths: impl Iterator<Item = &'a String>, version: MachineVersion) -> Self {
+    pub fn new<'a>(
+        owned_paths: impl Iterator<Item = &'a String>,
+        path_owner: Owner,
+        version: MachineVersion,
+    ) -> Self {
         let owned_paths =
             owned_paths.map(|path| ByteBuf::from(path.trim_end_matches('/'))).collect();
         Self {
             owned_paths,
+            path_owner,
             checks_content_size: version >= MachineVersion::Third,
             ..Self::default()
         }
@@ -138,8 +145,11 @@ impl HostCache {
                 NodeKind::Symlink(ByteBuf::from(target.as_slice()))
             }
         };
-        let node = Node::new(kind, metadata.permissions, modified);
-        Node { is_owned: self.is_owned(path), changed, ..node }
+        let node = Node { changed, ..Node::new(kind, metadata.permissions, modified) };
+        match metadata.inode.owner.or_else(|| self.is_owned(path).then_some(self.path_owner)) {
+            Some(owner) => node.with_owner(owner),
+            None => node,
+        }
     }
 
     /// Returns the declared paths of the selected nodes that have names which were never looked up.
@@ -332,8 +342,11 @@ impl FileSystem {
                 let (content, metadata) = &**file;
                 *self.get_data_mut(id) = FileData::from_content(content);
                 let node = &mut self.nodes[id];
-                (node.modified, node.changed) = convert_times(metadata);
-                node.permissions = metadata.permissions;
+                // The metadata of an image is final, and `chown` may have changed the node since.
+                if metadata.inode.owner.is_none() {
+                    (node.modified, node.changed) = convert_times(metadata);
+                    node.permissions = metadata.permissions;
+                }
             }
             (FileRequest::Content(_), FileResult::Error(errno)) => {
                 self.get_data_mut(id).base = Base::Unreadable(*errno)
@@ -361,7 +374,10 @@ impl FileSystem {
 
     /// Lets the next steps repeat the requests that gave `ESTALE`, unless a syscall waits for a result.
     pub fn expire_stale_answers(&mut self) {
-        if self.host.pending.is_some() {
+        let StaleAnswers { lookups, listings, contents } = &self.host.stale_answers;
+        if self.host.pending.is_some()
+            || (lookups.is_empty() && listings.is_empty() && contents.is_empty())
+        {
             return;
         }
         for id in std::mem::take(&mut self.host.stale_answers).contents {
@@ -412,7 +428,7 @@ impl FileSystem {
         else {
             return self.add_node(parent, name, node);
         };
-        let key = (links.id, node.is_owned);
+        let key = (links.id, !node.is_protected);
         let (id, unseen_count) = self.host.linked_files.remove(&key).unwrap_or_else(|| {
             node.link_count = links.count;
             (self.nodes.insert(node), links.count)

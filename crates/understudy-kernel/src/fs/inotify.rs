@@ -239,7 +239,7 @@ impl Context<'_> {
             ENOTDIR,
         )?;
         if self.kernel.machine_version >= MachineVersion::Third {
-            self.kernel.file_system.nodes[node].check_access(libc::R_OK)?;
+            self.kernel.file_system.check_access(node, libc::R_OK)?;
         }
         let inotify = self.kernel.get_inotify(id)?;
         check_condition(

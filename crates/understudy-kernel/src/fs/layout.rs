@@ -11,14 +11,18 @@ use super::device::Device;
 use super::generated::{FIRST_FILE_COUNT, GeneratedFile, iterate_files};
 use super::host::HostCache;
 use super::node::{Node, NodeId, NodeKind, convert_wall_time};
+use super::process_directory::ProcessDirectory;
 use super::system::SYSTEM_FILES;
 use super::tree::{FileSystem, ROOT_NODE, join_path};
-use crate::identity::{HOME_DIRECTORY, PROCESS_ID};
+use crate::identity::{HOME_DIRECTORY, get_first_process_id};
 
 const TEMPORARY_DIRECTORIES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 
 /// The directories that show host entries beside their virtual ones.
 const MERGED_DIRECTORIES: [&str; 3] = ["/etc", "/home", "/var"];
+
+/// The generated files that an image has by itself.
+const IMAGE_FILES: [&str; 4] = ["passwd", "group", "host.conf", "nsswitch.conf"];
 
 const DEVICES: [(&str, Device); 5] = [
     ("/dev/null", Device::Null),
@@ -38,10 +42,6 @@ const SYMLINKS: [(&str, &str); 7] = [
     ("/proc/self/root", "/"),
 ];
 
-fn expand_process_path(path: &str) -> String {
-    path.replace("/proc/self", &format!("/proc/{PROCESS_ID}"))
-}
-
 struct Builder<'a> {
     file_system: FileSystem,
     /// The host paths that the specification names.
@@ -59,7 +59,7 @@ impl Builder<'_> {
     /// Adds a node at `path`, with its missing ancestors. `/proc/self` stands for its target.
     fn add_node(&mut self, path: &str, kind: NodeKind, permissions: u16) -> NodeId {
         let (parent_path, name) = path.rsplit_once('/').expect("layout paths are absolute");
-        let parent = self.add_directory(&expand_process_path(parent_path));
+        let parent = self.add_directory(&self.file_system.expand_process_path(parent_path));
         let node = self.create_node(kind, permissions);
         self.file_system.add_node(parent, name.as_bytes(), node)
     }
@@ -85,6 +85,9 @@ impl Builder<'_> {
     /// Returns whether the host supplies entries of the directory at `path`. A writable directory
     /// is merged only if it leads to a declared path, so that using it needs no file request.
     fn is_merged(&self, path: &[u8]) -> bool {
+        if self.file_system.has_image {
+            return path == b"/etc";
+        }
         let is_among = |paths: &[&str]| paths.iter().any(|other| other.as_bytes() == path);
         let leads_to_declared_path = self.declared_paths.iter().any(|declared| {
             declared
@@ -97,46 +100,62 @@ impl Builder<'_> {
                 && (is_among(&TEMPORARY_DIRECTORIES) || is_among(&[HOME_DIRECTORY]))
     }
 
-    fn add_process_directory(&mut self) {
-        self.add_symlink("/proc/self", &PROCESS_ID.to_string());
-        let directory = self.add_directory(&format!("/proc/{PROCESS_ID}"));
-        let node = &mut self.file_system.nodes[directory];
-        (node.is_owned, node.permissions) = (true, 0o555);
-        self.add_node("/proc/self/comm", NodeKind::ThreadName(PROCESS_ID), 0o666);
-        self.add_node("/proc/self/cwd", NodeKind::DescriptorLink(libc::AT_FDCWD), 0o777);
-        self.file_system.executable_link = self.add_symlink("/proc/self/exe", "");
-        self.file_system.descriptor_directory =
-            self.add_node("/proc/self/fd", NodeKind::new_directory(None), 0o555);
-        self.file_system.task_directory =
-            self.add_node("/proc/self/task", NodeKind::new_directory(None), 0o555);
-        let FileSystem { executable_link, descriptor_directory, task_directory, .. } =
-            self.file_system;
-        for id in [executable_link, descriptor_directory, task_directory] {
-            self.file_system.nodes[id].reference_count += 1;
-        }
+    fn add_process_directory(&mut self) -> ProcessDirectory {
+        let id = self.file_system.first_process_id;
+        self.add_symlink("/proc/self", &id.to_string());
+        self.file_system.proc_directory = self.add_directory("/proc");
+        let directory = self.file_system.add_process_directory(id);
+        let root = self.add_directory(&format!("/proc/{id}"));
+        self.file_system.nodes[root].is_protected = self.file_system.has_image;
+        directory
     }
 
     /// Adds the generated files with an index in `range`.
     fn add_generated_files(&mut self, range: impl RangeBounds<u16>) {
         let files = (0..).zip(iterate_files()).filter(|(index, _)| range.contains(index));
         for (index, (directory, name, _)) in files {
-            let kind = NodeKind::Generated(GeneratedFile { index, thread: None });
+            if self.file_system.has_image && directory == "/etc" && IMAGE_FILES.contains(&name) {
+                continue;
+            }
+            let kind = NodeKind::Generated(GeneratedFile {
+                index,
+                process: self.file_system.first_process_id,
+                thread: None,
+            });
             self.add_node(&format!("{directory}/{name}"), kind, 0o444);
         }
     }
 
-    fn add_home_directory(&mut self) {
+    fn add_home_directory(&mut self) -> NodeId {
         let home = self.add_directory(HOME_DIRECTORY);
-        self.file_system.working_directory = home;
+        let owner = self.file_system.user.get_owner();
         let node = &mut self.file_system.nodes[home];
-        node.is_owned = true;
+        (node.owner, node.is_protected) = (owner, false);
         node.reference_count += 1;
+        home
+    }
+
+    /// Starts in the root directory, and lets root change the directories that a container can.
+    fn prepare_image_root(&mut self) -> NodeId {
+        self.file_system.nodes[ROOT_NODE].reference_count += 1;
+        for path in ["", "/etc", "/dev", "/dev/shm"] {
+            let directory = self.add_directory(path);
+            self.file_system.nodes[directory].is_protected = false;
+        }
+        ROOT_NODE
     }
 }
 
 impl FileSystem {
-    pub fn new(program: &ProgramSpec, version: MachineVersion, start_time: WallTime) -> Self {
-        let owned_paths = || program.read_paths.iter().chain(&program.working_directory);
+    /// Returns the file system, and the working directory and `/proc` directory of the first process.
+    pub fn new(
+        program: &ProgramSpec,
+        version: MachineVersion,
+        start_time: WallTime,
+    ) -> (Self, NodeId, ProcessDirectory) {
+        let (owner, has_image) = (program.user.get_owner(), program.image.is_some());
+        let host_directory = program.working_directory.as_ref().filter(|_| !has_image);
+        let owned_paths = || program.read_paths.iter().chain(host_directory);
         let is_indirect = |path: &String| {
             path.split_terminator('/').skip(1).any(|name| matches!(name, "" | "." | ".."))
         };
@@ -144,9 +163,11 @@ impl FileSystem {
             has_indirect_path: version >= MachineVersion::Third
                 && program.working_directory.iter().chain([&program.program]).any(is_indirect),
             file_system: Self {
-                umask: 0o022,
+                first_process_id: get_first_process_id(program),
+                user: program.user.clone(),
+                has_image,
                 has_whole_extents: version < MachineVersion::Third,
-                host: HostCache::new(owned_paths(), version),
+                host: HostCache::new(owned_paths(), owner, version),
                 ..Self::default()
             },
             declared_paths: owned_paths().chain([&program.program]).collect(),
@@ -157,12 +178,16 @@ impl FileSystem {
             (NodeKind::Socket(None), 0o777, true),
             (NodeKind::Anonymous, 0o600, true),
         ] {
-            let node = Node { link_count: 1, is_owned, ..builder.create_node(kind, permissions) };
+            let node = Node { link_count: 1, ..builder.create_node(kind, permissions) };
+            let node = if is_owned { node.with_owner(owner) } else { node };
             builder.file_system.nodes.insert(node);
         }
-        builder.add_home_directory();
-        builder.add_process_directory();
-        for path in TEMPORARY_DIRECTORIES {
+        let working_directory = match has_image {
+            true => builder.prepare_image_root(),
+            false => builder.add_home_directory(),
+        };
+        let process_directory = builder.add_process_directory();
+        for path in if has_image { &["/dev/shm"][..] } else { &TEMPORARY_DIRECTORIES } {
             let directory = builder.add_directory(path);
             builder.file_system.nodes[directory].permissions = 0o1777;
         }
@@ -177,13 +202,17 @@ impl FileSystem {
             builder.add_symlink("/proc/self/net", "../net");
             builder.file_system.list_incomplete_directories();
         }
-        builder.file_system
+        (builder.file_system, working_directory, process_directory)
+    }
+
+    fn expand_process_path(&self, path: &str) -> String {
+        path.replace("/proc/self", &format!("/proc/{}", self.first_process_id))
     }
 
     /// Finds the deepest existing ancestor of each directory of the system files.
     fn list_incomplete_directories(&mut self) {
         for path in SYSTEM_FILES.iter().flat_map(|(paths, _)| *paths) {
-            let path = expand_process_path(path);
+            let path = self.expand_process_path(path);
             let ancestors = path.split('/').skip(1).scan(ROOT_NODE, |directory, name| {
                 *directory = self.find_cached_entry(*directory, name.as_bytes())?;
                 Some(*directory)
@@ -211,9 +240,5 @@ impl FileSystem {
             builder.add_generated_files(FIRST_FILE_COUNT..);
             *self = builder.file_system;
         }
-    }
-
-    pub fn set_executable_path(&mut self, path: &[u8]) {
-        self.nodes[self.executable_link].kind = NodeKind::Symlink(ByteBuf::from(path));
     }
 }

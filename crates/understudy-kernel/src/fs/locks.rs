@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::node::NodeId;
 use crate::context::Context;
 use crate::failure::*;
-use crate::identity::PROCESS_ID;
+use crate::guest::ProcessId;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
 
@@ -16,7 +16,7 @@ const LOCK_RELEASED: u32 = 1 << 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Owner {
     /// A POSIX record lock.
-    Process,
+    Process(ProcessId),
     /// An open file description lock.
     Description(FileId),
     /// A `flock` lock, which does not interact with the other two kinds.
@@ -88,9 +88,10 @@ impl Kernel {
         }
     }
 
-    /// Releases the POSIX locks on the node of file `id`, as closing any of its descriptors does.
+    /// Releases the POSIX locks of the process on the node of file `id`, as closing any of its descriptors does.
     pub(crate) fn release_process_locks(&mut self, id: FileId) {
-        self.unlock_range(Lock::cover_file(self.files[id].node, Owner::Process, false));
+        let owner = Owner::Process(self.process.get_selected_id());
+        self.unlock_range(Lock::cover_file(self.files[id].node, owner, false));
     }
 
     pub(crate) fn release_file_locks(&mut self, id: FileId) {
@@ -130,9 +131,11 @@ impl Context<'_> {
 
     pub fn handle_record_lock(&mut self, id: FileId, command: i32, address: u64) -> SyscallResult {
         let request: LockRequest = self.read_value(address)?;
-        let owner =
-            if command >= libc::F_OFD_GETLK { Owner::Description(id) } else { Owner::Process };
-        check_condition(owner == Owner::Process || request.process_id == 0, EINVAL)?;
+        let owner = match command >= libc::F_OFD_GETLK {
+            true => Owner::Description(id),
+            false => Owner::Process(self.kernel.process.get_selected_id()),
+        };
+        check_condition(matches!(owner, Owner::Process(_)) || request.process_id == 0, EINVAL)?;
         let lock = self.decode_lock(id, owner, &request)?;
         let file = &self.kernel.files[id];
         match (command, i32::from(request.kind)) {
@@ -148,10 +151,9 @@ impl Context<'_> {
                         } else {
                             (held.end - held.start) as i64
                         },
-                        process_id: if held.owner == Owner::Process {
-                            PROCESS_ID as i32
-                        } else {
-                            -1
+                        process_id: match held.owner {
+                            Owner::Process(id) => id as i32,
+                            _ => -1,
                         },
                         ..request
                     },

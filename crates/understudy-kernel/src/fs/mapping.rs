@@ -380,7 +380,7 @@ impl Context<'_> {
         let id = location.node.ok_or(ENOENT)?;
         let file_system = &mut self.kernel.file_system;
         match file_system.nodes[id].kind {
-            NodeKind::Regular(_) => file_system.nodes[id].check_access(libc::X_OK)?,
+            NodeKind::Regular(_) => file_system.check_access(id, libc::X_OK)?,
             NodeKind::Symlink(_) => return Err(ELOOP),
             _ => return Err(EACCES),
         }

@@ -2,6 +2,7 @@
 //! `/dev` and part of `/etc`.
 
 pub(crate) mod attributes;
+mod core_file;
 mod data;
 mod declared;
 pub(crate) mod device;
@@ -16,7 +17,9 @@ pub(crate) mod mapping;
 mod namespace;
 pub(crate) mod node;
 mod open;
+mod permissions;
 mod process;
+pub(crate) mod process_directory;
 mod regular;
 pub(crate) mod resolve;
 pub(crate) mod status;

@@ -4,7 +4,7 @@ use serde_bytes::ByteBuf;
 use understudy_protocol::log::MachineVersion;
 
 use super::data::FileData;
-use super::node::{Node, NodeId, NodeKind};
+use super::node::{NodeId, NodeKind};
 use super::resolve::{LastComponent, Location, PathArgument, Target};
 use crate::context::Context;
 use crate::failure::*;
@@ -18,7 +18,7 @@ impl Context<'_> {
     fn prepare_directory_change(&mut self, id: NodeId) -> SyscallResult<()> {
         let file_system = &mut self.kernel.file_system;
         check_condition(file_system.nodes[id].link_count > 0, ENOENT)?;
-        file_system.nodes[id].check_access(libc::W_OK | libc::X_OK)?;
+        file_system.check_access(id, libc::W_OK | libc::X_OK)?;
         file_system.load_listing(self.guest, id)
     }
 
@@ -61,8 +61,11 @@ impl Context<'_> {
         self.prepare_new_entry(location, matches!(kind, NodeKind::Directory(_)))?;
         let file_system = &mut self.kernel.file_system;
         check_condition(file_system.nodes.find_free_index(0) < MAX_NODE_COUNT, ENOSPC)?;
-        let umask = if matches!(kind, NodeKind::Symlink(_)) { 0 } else { file_system.umask };
-        let node = Node::new_owned(kind, mode as u16 & 0o7777 & !umask, self.guest.get_wall_time());
+        let umask =
+            if matches!(kind, NodeKind::Symlink(_)) { 0 } else { self.kernel.process.umask };
+        let permissions = mode as u16 & 0o7777 & !umask;
+        let mut node = file_system.create_user_node(kind, permissions, self.guest.get_wall_time());
+        file_system.inherit_group(&mut node, location.parent);
         let node = file_system.nodes.insert(node);
         self.add_entry(location, node, libc::IN_CREATE);
         Ok(node)
@@ -109,7 +112,7 @@ impl Context<'_> {
         self.prepare_new_entry(&location, false)?;
         let file_system = &mut self.kernel.file_system;
         let node = &file_system.nodes[id];
-        check_condition(node.is_owned && !node.is_directory(), EPERM)?;
+        check_condition(file_system.acts_as_owner(id) && !node.is_directory(), EPERM)?;
         let is_stored = matches!(node.kind, NodeKind::Regular(_)) || existing.file.is_none();
         check_condition(is_stored, EXDEV)?;
         file_system.load_content(self.guest, existing.parent, &existing.name, id)?;
@@ -127,10 +130,15 @@ impl Context<'_> {
         expects_directory: bool,
     ) -> SyscallResult<()> {
         self.prepare_directory_change(location.parent)?;
-        let nodes = &self.kernel.file_system.nodes;
+        let (file_system, nodes) = (&self.kernel.file_system, &self.kernel.file_system.nodes);
+        // In a container, these are mount points.
+        let is_mount_point = file_system.has_image && nodes[id].is_protected;
+        check_condition(!is_mount_point, Failure::Errno(libc::EBUSY))?;
         let is_sticky = u32::from(nodes[location.parent].permissions) & libc::S_ISVTX != 0;
         check_condition(
-            !is_sticky || nodes[id].is_owned || nodes[location.parent].is_owned,
+            !is_sticky
+                || file_system.acts_as_owner(id)
+                || file_system.acts_as_owner(location.parent),
             EPERM,
         )?;
         check_condition(
@@ -215,7 +223,7 @@ impl Context<'_> {
         for moved in new.node.filter(|_| is_exchange).into_iter().chain([id]) {
             // A directory that moves to another parent has its `..` entry rewritten.
             if old.parent != new.parent && is_directory(self, moved) {
-                self.kernel.file_system.nodes[moved].check_access(libc::W_OK)?;
+                self.kernel.file_system.check_access(moved, libc::W_OK)?;
             }
         }
         if let Some(other) = new.node.filter(|_| !is_exchange) {
@@ -297,8 +305,8 @@ impl Context<'_> {
             .resolve_target(Target::Path(path, libc::AT_SYMLINK_NOFOLLOW | libc::AT_EMPTY_PATH))?;
         let mut target = match &self.kernel.file_system.nodes[id].kind {
             NodeKind::Symlink(target) => target.to_vec(),
-            &NodeKind::DescriptorLink(descriptor) => {
-                self.kernel.get_location_path(&self.locate_descriptor(descriptor)?)
+            &NodeKind::DescriptorLink(process, descriptor) => {
+                self.kernel.get_location_path(&self.locate_link_target(process, descriptor)?)
             }
             _ if location.file.is_some() => return Err(ENOENT),
             _ => return Err(EINVAL),

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use understudy_protocol::files::Owner;
 use understudy_protocol::time::WallTime;
 
 use super::data::FileData;
 use super::device::Device;
 use super::directory::offsets::EntryOffsets;
-use crate::failure::*;
-use crate::guest::ThreadId;
+use crate::guest::{ProcessId, ThreadId};
 use crate::open_file::FileId;
 use crate::pipe::Pipe;
 
@@ -28,8 +28,9 @@ pub(crate) fn convert_wall_time(time: WallTime) -> Timestamp {
 pub(crate) struct Node {
     pub kind: NodeKind,
     pub permissions: u16,
-    /// Whether the user of the match owns the node. Root owns all others.
-    pub is_owned: bool,
+    pub owner: Owner,
+    /// Whether no user has the rights of its owner, as for generated files and the system files of the host.
+    pub is_protected: bool,
     /// Whether the program created, changed or moved the node.
     pub is_written: bool,
     /// It includes the names on the host that have not been looked up.
@@ -53,8 +54,8 @@ pub(crate) enum NodeKind {
     Generated(super::generated::GeneratedFile),
     /// `/proc/self/task/N/comm`.
     ThreadName(ThreadId),
-    /// `/proc/self/fd/N`, or `/proc/self/cwd` for `AT_FDCWD`.
-    DescriptorLink(i32),
+    /// `fd/N` in the directory of a process, or `cwd` for `AT_FDCWD`.
+    DescriptorLink(ProcessId, i32),
     /// The name of a Unix socket, with the socket while it is open.
     Socket(Option<FileId>),
     /// The node of every event source.
@@ -87,12 +88,13 @@ impl NodeKind {
 }
 
 impl Node {
-    /// Creates a node of root that is in no directory.
+    /// Creates a protected node of root that is in no directory.
     pub fn new(kind: NodeKind, permissions: u16, modified: Timestamp) -> Self {
         Self {
             kind,
             permissions,
-            is_owned: false,
+            owner: Owner::default(),
+            is_protected: true,
             is_written: false,
             link_count: 0,
             reference_count: 0,
@@ -102,13 +104,9 @@ impl Node {
         }
     }
 
-    /// Creates a node of the program that is in no directory.
-    pub fn new_owned(kind: NodeKind, permissions: u16, now: WallTime) -> Self {
-        Self {
-            is_owned: true,
-            is_written: true,
-            ..Self::new(kind, permissions, convert_wall_time(now))
-        }
+    /// Returns this node with `owner`, and without protection.
+    pub fn with_owner(self, owner: Owner) -> Self {
+        Self { owner, is_protected: false, ..self }
     }
 
     pub fn is_directory(&self) -> bool {
@@ -122,26 +120,13 @@ impl Node {
             NodeKind::Regular(_) | NodeKind::Generated(_) | NodeKind::ThreadName(_) => {
                 libc::S_IFREG
             }
-            NodeKind::Symlink(_) | NodeKind::DescriptorLink(_) => libc::S_IFLNK,
+            NodeKind::Symlink(_) | NodeKind::DescriptorLink(..) => libc::S_IFLNK,
             NodeKind::Pipe(_) => libc::S_IFIFO,
             NodeKind::Device(device) if device.is_stream() => libc::S_IFIFO,
             NodeKind::Device(_) => libc::S_IFCHR,
             NodeKind::Socket(_) => libc::S_IFSOCK,
             NodeKind::Anonymous => 0,
         }
-    }
-
-    /// Checks the `R_OK`, `W_OK` and `X_OK` bits of `mode`. The host decides which of its files are
-    /// visible, so a visible node of root is always readable.
-    pub fn check_access(&self, mode: i32) -> SyscallResult<()> {
-        let permissions = i32::from(self.permissions);
-        let granted = if self.is_owned {
-            permissions >> 6
-        } else {
-            let is_executable = self.is_directory() || permissions & 0o111 != 0;
-            libc::R_OK | permissions & libc::W_OK | i32::from(is_executable)
-        };
-        check_condition(mode & !granted == 0, EACCES)
     }
 
     /// Records a change of the metadata alone.
@@ -152,6 +137,6 @@ impl Node {
     pub fn mark_modified(&mut self, now: WallTime) {
         (self.modified, self.changed) = (convert_wall_time(now), None);
         // The shared directories, such as `/tmp`, belong to root.
-        self.is_written |= self.is_owned || !self.is_directory();
+        self.is_written |= self.owner.user_id != 0 || !self.is_directory();
     }
 }

@@ -7,7 +7,7 @@ use libc::{
 };
 
 use super::data::FileData;
-use super::node::{Node, NodeId, NodeKind};
+use super::node::{NodeId, NodeKind};
 use super::resolve::{LastComponent, Location, PathArgument};
 use crate::context::Context;
 use crate::failure::*;
@@ -107,7 +107,7 @@ impl Context<'_> {
             let is_written = flags & O_ACCMODE != O_RDONLY || flags & O_TRUNC != 0;
             match &node.kind {
                 NodeKind::Directory(_) if is_written || flags & O_CREAT != 0 => return Err(EISDIR),
-                NodeKind::Symlink(_) | NodeKind::DescriptorLink(_) => return Err(ELOOP),
+                NodeKind::Symlink(_) | NodeKind::DescriptorLink(..) => return Err(ELOOP),
                 NodeKind::Socket(_) | NodeKind::Anonymous => return Err(ENXIO),
                 NodeKind::Pipe(pipe)
                     if !is_read
@@ -117,7 +117,8 @@ impl Context<'_> {
                 {
                     return Err(ENXIO);
                 }
-                _ => node.check_access(
+                _ => file_system.check_access(
+                    id,
                     i32::from(is_read) * libc::R_OK + i32::from(is_written) * libc::W_OK,
                 )?,
             }
@@ -131,13 +132,13 @@ impl Context<'_> {
     fn create_temporary_file(&mut self, directory: NodeId, mode: u32) -> SyscallResult<NodeId> {
         let file_system = &mut self.kernel.file_system;
         file_system.get_directory(directory)?;
-        file_system.nodes[directory].check_access(libc::W_OK | libc::X_OK)?;
-        let permissions = mode as u16 & 0o7777 & !file_system.umask;
+        file_system.check_access(directory, libc::W_OK | libc::X_OK)?;
+        let permissions = mode as u16 & 0o7777 & !self.kernel.process.umask;
         Ok(self.create_unlinked_file(permissions))
     }
 
     fn create_unlinked_file(&mut self, permissions: u16) -> NodeId {
-        let node = Node::new_owned(
+        let node = self.kernel.file_system.create_user_node(
             NodeKind::Regular(FileData::default()),
             permissions,
             self.guest.get_wall_time(),

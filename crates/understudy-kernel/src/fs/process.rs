@@ -1,59 +1,62 @@
-//! The parts of `/proc` that follow the state of the process.
+//! The files of `/proc` that follow the state of the processes.
 
-use serde_bytes::ByteBuf;
 use understudy_protocol::log::MachineVersion;
 
-use super::generated::{find_thread_file, format_cpu_range};
-use super::node::{Node, NodeId, NodeKind};
+use super::generated::format_cpu_range;
 use super::status::get_socket_inode;
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
+use crate::credentials::{CapabilitySets, Ids};
 use crate::failure::{Failure, SyscallResult};
-use crate::guest::ThreadId;
+use crate::guest::{ProcessId, ProcessStatistics, ThreadId};
 use crate::identity::*;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
 
 const PAGE_BYTES: u64 = 4096;
 const NANOSECONDS_PER_CLOCK_TICK: u64 = 10_000_000;
-const NO_CAPABILITIES: &str = "0000000000000000";
+const ESRCH: Failure = Failure::Errno(libc::ESRCH);
 
-/// The files of a thread besides its name. Most show the state of the whole process.
-const THREAD_FILES: [&str; 6] = ["cmdline", "fd", "maps", "stat", "statm", "status"];
-
-fn get_thread_name(context: &mut Context<'_>, thread: ThreadId) -> SyscallResult<Vec<u8>> {
-    let name = context.guest.find_thread_name(thread).ok_or(Failure::Errno(libc::ESRCH))?;
-    Ok(name.iter().copied().take_while(|&byte| byte != 0).collect())
+fn trim_name(name: &[u8; 16]) -> Vec<u8> {
+    name.iter().copied().take_while(|&byte| byte != 0).collect()
 }
 
-/// Returns the id and the name of `thread`, or of the process.
+fn get_thread_name(context: &mut Context<'_>, thread: ThreadId) -> SyscallResult<Vec<u8>> {
+    Ok(trim_name(context.guest.find_thread_name(thread).ok_or(ESRCH)?))
+}
+
+/// Returns the id and the name of `thread`, or else of `process`, and the figures of `process`.
 fn identify_task(
     context: &mut Context<'_>,
+    process: ProcessId,
     thread: Option<ThreadId>,
-) -> SyscallResult<(ThreadId, String)> {
+) -> SyscallResult<(ThreadId, String, ProcessStatistics)> {
+    let statistics = context.guest.get_process_statistics(process).ok_or(ESRCH)?;
     let name = match thread {
         Some(thread) => get_thread_name(context, thread)?,
-        None => get_thread_name(context, PROCESS_ID).unwrap_or_default(),
+        None => trim_name(&statistics.name),
     };
-    Ok((thread.unwrap_or(PROCESS_ID), String::from_utf8_lossy(&name).into_owned()))
+    Ok((thread.unwrap_or(process), String::from_utf8_lossy(&name).into_owned(), statistics))
 }
 
 /// Returns `/proc/self/stat`, with its 52 fields.
 pub(super) fn format_statistics(
     context: &mut Context<'_>,
+    process: ProcessId,
     thread: Option<ThreadId>,
 ) -> SyscallResult<String> {
-    let (id, name) = identify_task(context, thread)?;
-    let statistics = context.guest.get_process_statistics();
+    let (id, name, statistics) = identify_task(context, process, thread)?;
+    let ProcessStatistics { state, parent_id, group_id, session_id, .. } = statistics;
     let cpu_nanoseconds =
         thread.map_or(statistics.cpu_nanoseconds, |id| context.guest.get_thread_cpu_time(id));
     let start_nanoseconds = match context.kernel.machine_version {
         MachineVersion::First => 0,
-        _ => context.kernel.start_time.0,
+        _ => statistics.start_time.0,
     };
     Ok(format!(
-        "{id} ({name}) R {PARENT_PROCESS_ID} {PROCESS_ID} {PROCESS_ID} 0 -1 0 0 0 0 0 {} 0 0 0 20 0 {} 0 {} {} {} {} 0 0 {}{}\n",
+        "{id} ({name}) {state} {parent_id} {group_id} {session_id} 0 -1 0 0 0 0 0 {} 0 {} 0 20 0 {} 0 {} {} {} {} 0 0 {}{}\n",
         cpu_nanoseconds / NANOSECONDS_PER_CLOCK_TICK,
+        statistics.children_cpu_nanoseconds / NANOSECONDS_PER_CLOCK_TICK,
         statistics.thread_ids.len(),
         start_nanoseconds / NANOSECONDS_PER_CLOCK_TICK,
         statistics.virtual_bytes,
@@ -65,40 +68,68 @@ pub(super) fn format_statistics(
 }
 
 /// Returns `/proc/self/statm`.
-pub(super) fn format_page_counts(context: &mut Context<'_>) -> String {
-    let statistics = context.guest.get_process_statistics();
+pub(super) fn format_page_counts(
+    context: &mut Context<'_>,
+    process: ProcessId,
+) -> SyscallResult<String> {
+    let statistics = context.guest.get_process_statistics(process).ok_or(ESRCH)?;
     let resident_count = statistics.resident_bytes / PAGE_BYTES;
-    format!("{} {resident_count} 0 0 0 {resident_count} 0\n", statistics.virtual_bytes / PAGE_BYTES)
+    Ok(format!(
+        "{} {resident_count} 0 0 0 {resident_count} 0\n",
+        statistics.virtual_bytes / PAGE_BYTES
+    ))
 }
 
 /// Returns `/proc/self/status`.
 pub(super) fn format_status(
     context: &mut Context<'_>,
+    process: ProcessId,
     thread: Option<ThreadId>,
 ) -> SyscallResult<String> {
-    let (id, name) = identify_task(context, thread)?;
-    let statistics = context.guest.get_process_statistics();
+    let (id, name, statistics) = identify_task(context, process, thread)?;
+    let files = context.kernel.process.get(process).ok_or(ESRCH)?;
+    let credentials = &files.credentials;
     let (virtual_size, resident_size) =
         (statistics.virtual_bytes / 1024, statistics.resident_bytes / 1024);
+    let state = match statistics.state {
+        'R' => "R (running)",
+        'S' => "S (sleeping)",
+        'T' => "T (stopped)",
+        _ => "Z (zombie)",
+    };
+    let [user_ids, group_ids] = [credentials.user_ids, credentials.group_ids].map(
+        |Ids { real, effective, saved, file_system }| {
+            format!("{real}\t{effective}\t{saved}\t{file_system}")
+        },
+    );
     let mut text = format!(
-        "Name:\t{name}\nState:\tR (running)\nTgid:\t{PROCESS_ID}\nPid:\t{id}\nPPid:\t{PARENT_PROCESS_ID}\nTracerPid:\t0\n\
-         Uid:\t{USER_ID}\t{USER_ID}\t{USER_ID}\t{USER_ID}\nGid:\t{GROUP_ID}\t{GROUP_ID}\t{GROUP_ID}\t{GROUP_ID}\n\
+        "Name:\t{name}\nState:\t{state}\nTgid:\t{process}\nPid:\t{id}\nPPid:\t{}\nTracerPid:\t0\n\
+         Uid:\t{user_ids}\nGid:\t{group_ids}\n\
          VmPeak:\t{virtual_size} kB\nVmSize:\t{virtual_size} kB\nVmHWM:\t{resident_size} kB\nVmRSS:\t{resident_size} kB\n\
          Threads:\t{}\nCpus_allowed_list:\t{}\nMems_allowed_list:\t0\n",
+        statistics.parent_id,
         statistics.thread_ids.len(),
         format_cpu_range(),
     );
     if context.kernel.machine_version > MachineVersion::First {
-        let (umask, table_size) =
-            (context.kernel.file_system.umask, context.kernel.descriptors.get_end().max(64));
+        let (umask, table_size) = (files.umask, files.descriptors.get_end().max(64));
+        let groups: Vec<_> =
+            credentials.supplementary_group_ids.iter().map(u32::to_string).collect();
+        let CapabilitySets { effective, permitted, inheritable } = credentials.capabilities;
         text += &format!(
-            "Umask:\t{umask:04o}\nFDSize:\t{}\nGroups:\t \nNSpid:\t{id}\nVmLck:\t0 kB\n\
+            "Umask:\t{umask:04o}\nFDSize:\t{}\nGroups:\t{} \nNSpid:\t{id}\nVmLck:\t0 kB\n\
              RssAnon:\t{resident_size} kB\nRssFile:\t0 kB\nRssShmem:\t0 kB\nVmData:\t{resident_size} kB\nVmSwap:\t0 kB\n\
-             CapInh:\t{NO_CAPABILITIES}\nCapPrm:\t{NO_CAPABILITIES}\nCapEff:\t{NO_CAPABILITIES}\nSeccomp:\t0\n\
+             CapInh:\t{inheritable:016x}\nCapPrm:\t{permitted:016x}\nCapEff:\t{effective:016x}\nSeccomp:\t0\n\
              Cpus_allowed:\t{:x}\nMems_allowed:\t1\nvoluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n",
             table_size.next_power_of_two(),
+            groups.join(" "),
             (1_u64 << CPU_COUNT) - 1,
         );
+    }
+    if context.kernel.machine_version >= MachineVersion::Fourth {
+        let (bounding_set, ambient_set) = (credentials.bounding_set, credentials.ambient_set);
+        text +=
+            &format!("CapBnd:\t{bounding_set:016x}\nCapAmb:\t{ambient_set:016x}\nNoNewPrivs:\t1\n");
     }
     Ok(text)
 }
@@ -106,7 +137,7 @@ pub(super) fn format_status(
 /// Returns `/proc/meminfo`.
 pub(super) fn format_memory(context: &mut Context<'_>) -> String {
     let total = context.kernel.memory_bytes / 1024;
-    let free = total.saturating_sub(context.guest.get_process_statistics().resident_bytes / 1024);
+    let free = total.saturating_sub(context.guest.get_committed_bytes() / 1024);
     let fields = [
         ("MemTotal", total),
         ("MemFree", free),
@@ -134,8 +165,7 @@ pub(super) fn format_memory(context: &mut Context<'_>) -> String {
 /// Returns `/proc/stat`.
 pub(super) fn format_system_statistics(context: &mut Context<'_>) -> String {
     let uptime = context.guest.get_time().0;
-    let busy_ticks =
-        context.guest.get_process_statistics().cpu_nanoseconds / NANOSECONDS_PER_CLOCK_TICK;
+    let busy_ticks = context.guest.get_cpu_time() / NANOSECONDS_PER_CLOCK_TICK;
     let idle_ticks = (uptime / NANOSECONDS_PER_CLOCK_TICK).saturating_sub(busy_ticks);
     let times = format!("{busy_ticks} 0 0 {idle_ticks} 0 0 0 0 0 0");
     let processors: String = (0..CPU_COUNT).map(|index| format!("cpu{index} {times}\n")).collect();
@@ -181,70 +211,7 @@ impl Context<'_> {
     pub fn write_thread_name(&mut self, thread: ThreadId, mut source: Source<'_>) -> SyscallResult {
         let (mut name, length) = ([0; 16], source.get_length());
         source.read_bytes(self.guest, &mut name[..length.min(15)])?;
-        *self.guest.find_thread_name(thread).ok_or(Failure::Errno(libc::ESRCH))? = name;
+        *self.guest.find_thread_name(thread).ok_or(ESRCH)? = name;
         Ok(length)
-    }
-
-    /// Removes the outdated entries of `/proc/self/fd` or `/proc/self/task`, and adds the missing
-    /// ones: all of them, or only `name`. Other directories get the system files, if they lack them.
-    pub(super) fn refresh_process_directory(&mut self, directory: NodeId, name: Option<&[u8]>) {
-        let lists_descriptors = directory == self.kernel.file_system.descriptor_directory;
-        let numbers: Vec<u32> = if lists_descriptors {
-            self.kernel.descriptors.iterate_entries().map(|(descriptor, _)| descriptor).collect()
-        } else if directory == self.kernel.file_system.task_directory {
-            self.guest.get_process_statistics().thread_ids
-        } else {
-            let time = self.guest.get_wall_time();
-            return self.kernel.file_system.complete_directory(directory, name, time);
-        };
-        let parse_number = |name: &[u8]| str::from_utf8(name).ok()?.parse::<u32>().ok();
-        let is_current = |name: &[u8]| {
-            parse_number(name).is_some_and(|number| numbers.binary_search(&number).is_ok())
-        };
-        self.remove_entries(directory, &|name| !is_current(name));
-        let has_thread_files = self.kernel.machine_version > MachineVersion::First;
-        let file_system = &mut self.kernel.file_system;
-        let requested_number = name.map(parse_number);
-        for &number in numbers
-            .iter()
-            .filter(|&&number| requested_number.is_none_or(|requested| requested == Some(number)))
-        {
-            let name = number.to_string();
-            if file_system.find_cached_entry(directory, name.as_bytes()).is_some() {
-                continue;
-            }
-            let modified = file_system.nodes[directory].modified;
-            let mut add_node = |parent, name: &str, kind, permissions| {
-                file_system.add_node(
-                    parent,
-                    name.as_bytes(),
-                    Node::new(kind, permissions, modified),
-                )
-            };
-            if lists_descriptors {
-                add_node(directory, &name, NodeKind::DescriptorLink(number as i32), 0o777);
-                continue;
-            }
-            let parent = add_node(directory, &name, NodeKind::new_directory(None), 0o555);
-            add_node(parent, "comm", NodeKind::ThreadName(number), 0o666);
-            for name in THREAD_FILES {
-                let target = ByteBuf::from(format!("../../{name}"));
-                match find_thread_file(name, number).filter(|_| has_thread_files) {
-                    Some(file) => add_node(parent, name, NodeKind::Generated(file), 0o444),
-                    None => add_node(parent, name, NodeKind::Symlink(target), 0o777),
-                };
-            }
-        }
-    }
-
-    /// Removes the entries of `directory` that `is_removed` selects, with all that they contain.
-    fn remove_entries(&mut self, directory: NodeId, is_removed: &dyn Fn(&[u8]) -> bool) {
-        let Ok(content) = self.kernel.file_system.get_directory(directory) else { return };
-        let entries = content.entries.iter().filter(|(name, _)| is_removed(name));
-        for (name, id) in entries.map(|(name, &id)| (name.clone(), id)).collect::<Vec<_>>() {
-            self.remove_entries(id, &|_| true);
-            self.kernel.file_system.unlink_node(directory, &name, id);
-            self.free_unused_node(id);
-        }
     }
 }

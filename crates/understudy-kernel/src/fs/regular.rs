@@ -131,7 +131,7 @@ impl Context<'_> {
         let (id, location) = self.resolve_target(Target::Path(path, 0))?;
         let file_system = &mut self.kernel.file_system;
         match file_system.nodes[id].get_file_type() {
-            libc::S_IFREG => file_system.nodes[id].check_access(libc::W_OK)?,
+            libc::S_IFREG => file_system.check_access(id, libc::W_OK)?,
             libc::S_IFDIR => return Err(EISDIR),
             _ => return Err(EINVAL),
         }

@@ -4,6 +4,7 @@ use super::node::{NodeId, NodeKind};
 use super::tree::{ROOT_NODE, join_path};
 use crate::context::Context;
 use crate::failure::*;
+use crate::guest::ProcessId;
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
 
@@ -97,9 +98,26 @@ impl Context<'_> {
     /// Returns the location of `descriptor`, or of the working directory for `AT_FDCWD`.
     pub(super) fn locate_descriptor(&self, descriptor: i32) -> SyscallResult<Location> {
         if descriptor == libc::AT_FDCWD {
-            return Ok(Location::from_node(self.kernel.file_system.working_directory));
+            return Ok(Location::from_node(self.kernel.process.working_directory));
         }
         let file = self.kernel.get_path_file(descriptor)?;
+        Ok(Location { file: Some(file), ..Location::from_node(self.kernel.files[file].node) })
+    }
+
+    /// Like [`Self::locate_descriptor`], for a link in the directory of the process `id`.
+    pub(super) fn locate_link_target(
+        &self,
+        id: ProcessId,
+        descriptor: i32,
+    ) -> SyscallResult<Location> {
+        if id == self.kernel.process.get_selected_id() {
+            return self.locate_descriptor(descriptor);
+        }
+        let process = self.kernel.process.get(id).ok_or(ENOENT)?;
+        if descriptor == libc::AT_FDCWD {
+            return Ok(Location::from_node(process.working_directory));
+        }
+        let file = process.descriptors.get(descriptor as u32).ok_or(ENOENT)?.file;
         Ok(Location { file: Some(file), ..Location::from_node(self.kernel.files[file].node) })
     }
 
@@ -143,8 +161,8 @@ impl Context<'_> {
                         parent
                     });
                 }
-                Some(&NodeKind::DescriptorLink(descriptor)) => {
-                    location = self.locate_descriptor(descriptor)?
+                Some(&NodeKind::DescriptorLink(process, descriptor)) => {
+                    location = self.locate_link_target(process, descriptor)?
                 }
                 _ => {}
             }
@@ -160,14 +178,15 @@ impl Context<'_> {
 
     fn find_component(&mut self, parent: NodeId, name: &[u8]) -> SyscallResult<Option<NodeId>> {
         let grandparent = self.kernel.file_system.get_directory(parent)?.parent;
-        self.kernel.file_system.nodes[parent].check_access(libc::X_OK)?;
+        self.kernel.file_system.check_access(parent, libc::X_OK)?;
         match name {
             b"." => Ok(Some(parent)),
             b".." => Ok(Some(grandparent)),
             _ => {
                 check_condition(name.len() <= MAX_NAME_BYTES, ENAMETOOLONG)?;
                 self.refresh_process_directory(parent, Some(name));
-                self.kernel.file_system.find_entry(self.guest, parent, name)
+                let node = self.kernel.file_system.find_entry(self.guest, parent, name)?;
+                node.map(|id| self.store_generated_file(id).map(|()| id)).transpose()
             }
         }
     }

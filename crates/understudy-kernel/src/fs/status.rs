@@ -9,7 +9,6 @@ use super::resolve::Target;
 use super::tree::SOCKET_NODE;
 use crate::context::Context;
 use crate::failure::*;
-use crate::identity::{GROUP_ID, USER_ID};
 use crate::open_file::FileId;
 
 /// The minor number of the one device that holds all files. Its major number is 0.
@@ -88,7 +87,7 @@ impl Context<'_> {
             NodeKind::Regular(data) => data.size,
             NodeKind::Symlink(target) => target.len() as u64,
             NodeKind::Directory(_) => BLOCK_BYTES as u64,
-            NodeKind::DescriptorLink(_) => 64,
+            NodeKind::DescriptorLink(..) => 64,
             &NodeKind::Generated(file) => self.get_generated_size(file),
             _ => 0,
         }
@@ -98,7 +97,7 @@ impl Context<'_> {
         let (id, location) = self.resolve_target(target)?;
         let size = self.get_node_size(id);
         let node = &self.kernel.file_system.nodes[id];
-        let (user_id, group_id) = if node.is_owned { (USER_ID, GROUP_ID) } else { (0, 0) };
+        let (user_id, group_id) = (node.owner.user_id, node.owner.group_id);
         let device_minor =
             if let NodeKind::Device(device) = node.kind { device.get_minor_number() } else { None };
         let is_pipe = node.get_file_type() == libc::S_IFIFO;
@@ -160,7 +159,7 @@ impl Context<'_> {
         let block_count = self.kernel.memory_bytes / block_size;
         // Written files share the memory limit with the mappings of the program.
         let used_bytes = match self.kernel.machine_version >= MachineVersion::Third {
-            true => self.guest.get_process_statistics().resident_bytes,
+            true => self.guest.get_committed_bytes(),
             false => 0,
         };
         let free_block_count = block_count.saturating_sub(used_bytes.div_ceil(block_size));

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
+use understudy_protocol::program::User;
 
 use super::data::FileData;
 use super::host::HostCache;
@@ -10,6 +11,7 @@ use super::node::{Directory, Node, NodeId, NodeKind};
 use super::view_table::ViewTable;
 use crate::context::Context;
 use crate::failure::*;
+use crate::guest::ProcessId;
 use crate::slab::Slab;
 
 // The nodes that `FileSystem::new` creates first, in this order.
@@ -20,23 +22,25 @@ pub(crate) const ANONYMOUS_NODE: NodeId = 2;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FileSystem {
     pub nodes: Slab<Node>,
-    pub working_directory: NodeId,
-    pub umask: u16,
+    /// The ids with which the calling process accesses and creates files.
+    pub user: User,
+    /// Whether the root directory is that of a container image.
+    pub(super) has_image: bool,
     pub(super) host: HostCache,
     pub(super) shared_mappings: Vec<SharedMapping>,
     pub(super) views: ViewTable,
     /// Whether files are stored and charged in whole extents, as they are before machine version 3.
     pub(super) has_whole_extents: bool,
-    /// `/proc/self/fd`, whose entries are created on demand.
-    pub(super) descriptor_directory: NodeId,
-    /// `/proc/self/task`, whose entries are created on demand.
-    pub(super) task_directory: NodeId,
+    /// `/proc`.
+    pub(super) proc_directory: NodeId,
+    /// The process whose directory gets the system files of `/proc/self` on demand.
+    pub(super) first_process_id: ProcessId,
     /// The directories that lack entries until the system files are added.
     pub(super) incomplete_directories: Vec<NodeId>,
-    /// `/proc/self/exe`.
-    pub(super) executable_link: NodeId,
     /// The number of renames, which pairs their inotify events.
     pub(super) rename_count: u32,
+    /// The core file, once a process has crashed.
+    pub(super) core_node: Option<NodeId>,
 }
 
 pub(super) fn join_path(directory: &[u8], name: &[u8]) -> Vec<u8> {

@@ -463,6 +463,30 @@ impl Kernel {
         }
     }
 
+    /// Records that the pages at `destination` are a copy of those of `addresses`, for `fork`. After an error, unmap
+    /// them.
+    pub fn copy_views(
+        &mut self,
+        guest: &mut dyn Guest,
+        addresses: Range<u64>,
+        destination: u64,
+    ) -> Result<(), Errno> {
+        let get_copy_address = |address: u64| destination + (address - addresses.start);
+        for view in self.file_system.views.list_by_address(addresses.clone()) {
+            let copy = View { address: get_copy_address(view.address), ..view };
+            if self.file_system.views.get_count() >= MAX_VIEW_COUNT {
+                return Err(Errno(libc::ENOMEM));
+            }
+            guest.reserve_memory(self.file_system.count_copied_bytes(copy), Overcommit::Refuse)?;
+            let views = &mut self.file_system.views;
+            views.insert_view(copy);
+            let pages: Vec<_> = views.detached_pages.range(view.get_addresses()).copied().collect();
+            views.detached_pages.extend(pages.into_iter().map(get_copy_address));
+            Context::new(self, guest).alias_view(copy)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn move_views(&mut self, addresses: Range<u64>, destination: u64) {
         let views = &mut self.file_system.views;
         let parts = views.list_by_address(addresses.clone());

@@ -122,6 +122,11 @@ impl Context<'_> {
         Ok(raw)
     }
 
+    /// Reads the `socklen_t` at `address`.
+    pub(super) fn read_address_capacity(&mut self, address: u64) -> SyscallResult<usize> {
+        usize::try_from(self.read_value::<i32>(address)?).map_err(|_| EINVAL)
+    }
+
     /// Stores as much of `raw` at `address` as the `socklen_t` at `length_address` allows, and then
     /// its full length there.
     pub(super) fn write_address(
@@ -130,8 +135,7 @@ impl Context<'_> {
         address: u64,
         length_address: u64,
     ) -> SyscallResult<()> {
-        let capacity =
-            usize::try_from(self.read_value::<i32>(length_address)?).map_err(|_| EINVAL)?;
+        let capacity = self.read_address_capacity(length_address)?;
         self.write_value(address, &raw.bytes[..raw.length.min(capacity)])?;
         self.write_value(length_address, &(raw.length as u32))
     }

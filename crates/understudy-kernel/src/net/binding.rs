@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::failure::*;
 use crate::fs::node::NodeKind;
 use crate::fs::resolve::LastComponent;
-use crate::identity::{INTERFACE_IPV4, INTERFACE_IPV6, PROCESS_ID};
+use crate::identity::{INTERFACE_IPV4, INTERFACE_IPV6};
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
 
@@ -88,6 +88,11 @@ impl Kernel {
     /// Returns whether the program has yet to listen on one of its declared ports.
     pub fn has_unopened_port(&self) -> bool {
         self.network.declared_ports.values().any(|is_announced| !is_announced)
+    }
+
+    /// Returns whether the program has listened on any declared port.
+    pub fn has_opened_port(&self) -> bool {
+        self.network.declared_ports.values().any(|is_announced| *is_announced)
     }
 
     pub(super) fn get_bound_sockets(&self, port: Port) -> &[FileId] {
@@ -190,7 +195,7 @@ impl Kernel {
         Err(EADDRINUSE)
     }
 
-    fn bind_ip_socket(
+    pub(super) fn bind_ip_socket(
         &mut self,
         id: FileId,
         transport: Transport,
@@ -225,6 +230,7 @@ impl Context<'_> {
     pub fn handle_bind(&mut self, descriptor: i32, address: u64, length: i32) -> SyscallResult {
         let id = self.kernel.get_socket_file(descriptor)?;
         let raw = self.read_address(address, length)?;
+        let process_id = self.kernel.process.get_selected_id();
         let socket = self.kernel.get_socket_mut(id);
         if let Some(transport) = socket.get_transport() {
             check_condition(
@@ -244,7 +250,7 @@ impl Context<'_> {
         } else if socket.domain == Domain::Unix {
             self.bind_unix_socket(id, raw.decode_unix_name()?)?;
         } else {
-            socket.local = Address::Netlink(PROCESS_ID);
+            socket.local = Address::Netlink(process_id);
         }
         Ok(0)
     }
@@ -316,8 +322,8 @@ impl Context<'_> {
                 .resolve_path(libc::AT_FDCWD, name, LastComponent::Follow)?
                 .node
                 .ok_or(ENOENT)?;
+            self.kernel.file_system.check_access(node, libc::W_OK)?;
             let node = &self.kernel.file_system.nodes[node];
-            node.check_access(libc::W_OK)?;
             if let NodeKind::Socket(socket) = node.kind { socket } else { None }
         };
         let receiver = receiver.ok_or(ECONNREFUSED)?;

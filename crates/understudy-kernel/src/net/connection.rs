@@ -45,8 +45,9 @@ impl Kernel {
     pub(super) fn link_sockets(&mut self, first: FileId, second: FileId) {
         for (id, peer) in [(first, second), (second, first)] {
             let remote = self.get_socket(peer).local.clone();
+            let identity = self.get_socket(peer).identity;
             let socket = self.get_socket_mut(id);
-            socket.peer = Peer::Local(peer);
+            (socket.peer, socket.peer_identity) = (Peer::Local(peer), identity);
             socket.remote = Some(remote);
         }
     }
@@ -57,7 +58,7 @@ impl Kernel {
         let socket = Socket {
             local,
             options: template.options.clone(),
-            ..Socket::new(template.domain, template.kind)
+            ..Socket::new(template.domain, template.kind, template.identity)
         };
         let id = self.create_anonymous_file(Object::Socket(Box::new(socket)), 0);
         self.get_socket_mut(listener).accept_queue.get_or_insert_default().push_back(id);

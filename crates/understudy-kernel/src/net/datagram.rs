@@ -67,7 +67,7 @@ impl Kernel {
         }
     }
 
-    fn remove_datagram(&mut self, id: FileId, now: GuestTime) {
+    pub(super) fn remove_datagram(&mut self, id: FileId, now: GuestTime) {
         let socket = self.get_socket_mut(id);
         let (was_full, peer) = (!socket.has_datagram_capacity(), socket.peer);
         let initial_length = socket.inbox.get_charged_length();
@@ -280,15 +280,14 @@ impl Context<'_> {
         check_condition(!socket.is_write_shut, EPIPE)?;
         self.send_whole_source(source, |context, payload| {
             let network = &context.kernel.network;
-            let player = network.player_addresses.find_player(destination);
-            if let Some(player) = player
-                && network.accepts_datagrams(player)
-                && network.player_addresses.has_address(player, destination)
-            {
+            if let Some(player) = network.find_datagram_receiver(destination) {
                 context.guest.emit_output(&Output::Update { player, payload });
             } else if let Some(target) = context.kernel.find_target(Transport::Udp, destination) {
                 return context.send_outbound_datagram(id, target, payload);
-            } else if player.is_some() || is_broadcast || destination.ip().is_multicast() {
+            } else if network.player_addresses.find_player(destination).is_some()
+                || is_broadcast
+                || destination.ip().is_multicast()
+            {
                 // The player has left, and the local network has no other host.
             } else if context.kernel.is_local_destination(Transport::Udp, destination) {
                 context.send_local_datagram(id, destination, payload);

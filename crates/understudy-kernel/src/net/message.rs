@@ -10,6 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::address::{Address, RawAddress, convert_to_ipv6};
 use super::inbox::Route;
 use super::interfaces::get_interface_index;
+use super::player_datagrams::{ReceivedInput, prefetch_guest_range};
 use super::socket::{Domain, Kind, Peer};
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
@@ -146,6 +147,9 @@ impl Context<'_> {
         length: i32,
     ) -> SyscallResult {
         let id = self.kernel.get_socket_file(descriptor)?;
+        if let Some(count) = self.try_send_update(id, &buffers, (address, length), flags) {
+            return Ok(count);
+        }
         let destination = self.read_destination(address, length)?;
         self.send_message(id, Source::Guest(buffers), destination.as_ref(), flags)
     }
@@ -159,6 +163,15 @@ impl Context<'_> {
         length_address: u64,
     ) -> SyscallResult {
         let id = self.kernel.get_socket_file(descriptor)?;
+        if let Some(ReceivedInput { player, length }) = self.try_receive_input(id, &buffers, flags)
+        {
+            if address != 0 {
+                let capacity = self.read_address_capacity(length_address)?;
+                let name_length = self.write_player_address(id, player, address, capacity)?;
+                self.write_value(length_address, &(name_length as u32))?;
+            }
+            return Ok(length);
+        }
         let received = self.receive_message(id, buffers, flags)?;
         if address != 0 {
             self.write_address(&self.encode_source(id, &received), address, length_address)?;
@@ -166,6 +179,7 @@ impl Context<'_> {
         Ok(received.count)
     }
 
+    #[inline(always)]
     fn read_message_header(&mut self, address: u64) -> SyscallResult<(MessageHeader, Buffers)> {
         let header: MessageHeader = self.read_value(address)?;
         check_condition(header.vector_count <= libc::UIO_MAXIOV as u64, EMSGSIZE)?;
@@ -175,8 +189,18 @@ impl Context<'_> {
     }
 
     pub fn handle_sendmsg(&mut self, descriptor: i32, address: u64, flags: i32) -> SyscallResult {
-        let id = self.kernel.get_socket_file(descriptor)?;
+        self.send_described_message(self.kernel.get_socket_file(descriptor)?, address, flags)
+    }
+
+    /// Sends the message that the `msghdr` at `address` describes.
+    fn send_described_message(&mut self, id: FileId, address: u64, flags: i32) -> SyscallResult {
         let (header, buffers) = self.read_message_header(address)?;
+        let name = (header.name_address, header.name_length);
+        if header.control_length == 0
+            && let Some(count) = self.try_send_update(id, &buffers, name, flags)
+        {
+            return Ok(count);
+        }
         let destination = self.read_destination(
             header.name_address,
             header.name_length.min(size_of::<libc::sockaddr_storage>() as i32),
@@ -213,8 +237,22 @@ impl Context<'_> {
     }
 
     pub fn handle_recvmsg(&mut self, descriptor: i32, address: u64, flags: i32) -> SyscallResult {
-        let id = self.kernel.get_socket_file(descriptor)?;
+        self.receive_described_message(self.kernel.get_socket_file(descriptor)?, address, flags)
+    }
+
+    /// Receives a message as the `msghdr` at `address` describes.
+    fn receive_described_message(&mut self, id: FileId, address: u64, flags: i32) -> SyscallResult {
         let (mut header, buffers) = self.read_message_header(address)?;
+        if let Some(ReceivedInput { player, length }) = self.try_receive_input(id, &buffers, flags)
+        {
+            if header.name_address != 0 {
+                let capacity = usize::try_from(header.name_length).map_err(|_| EINVAL)?;
+                header.name_length =
+                    self.write_player_address(id, player, header.name_address, capacity)? as i32;
+            }
+            (header.flags, header.control_length) = (0, 0);
+            return self.write_value(address, &header).map(|()| length);
+        }
         let received = self.receive_message(id, buffers, flags)?;
         header.flags = if received.is_truncated { libc::MSG_TRUNC } else { 0 };
         if header.name_address != 0 {
@@ -332,10 +370,11 @@ impl Context<'_> {
         let mut sent_length = std::mem::take(&mut self.progress.partial_message_length);
         let first_index = self.progress.transferred_count - usize::from(sent_length > 0);
         let mut byte_count = 0;
+        prefetch_guest_range(address, count as u64 * BATCH_ENTRY_BYTES);
         for index in first_index..count {
             let entry_address = address.wrapping_add(index as u64 * BATCH_ENTRY_BYTES);
             self.progress.transferred_count = std::mem::take(&mut sent_length);
-            let result = self.handle_sendmsg(descriptor, entry_address, flags);
+            let result = self.send_described_message(id, entry_address, flags);
             let (length, is_blocked) = match self.take_written_count(result) {
                 Ok(outcome) => outcome,
                 Err(failure) => return self.stop_transfer(index, failure),
@@ -423,9 +462,11 @@ impl Context<'_> {
         }
         let message_flags =
             flags & !(libc::MSG_WAITFORONE | libc::MSG_WAITALL) | libc::MSG_DONTWAIT;
+        let ready_count = count.min(socket.inbox.envelopes.len() + 1);
+        prefetch_guest_range(address, ready_count as u64 * BATCH_ENTRY_BYTES);
         for index in self.progress.transferred_count..count {
             let entry_address = address.wrapping_add(index as u64 * BATCH_ENTRY_BYTES);
-            match self.handle_recvmsg(descriptor, entry_address, message_flags) {
+            match self.receive_described_message(id, entry_address, message_flags) {
                 Ok(length) => {
                     self.write_value(entry_address + MESSAGE_LENGTH_OFFSET, &(length as u32))?
                 }

@@ -1,6 +1,7 @@
 //! Sockets. The network of a match has its own loopback traffic, its players and its destinations.
 
 mod address;
+pub(crate) mod agones;
 mod awaited_inputs;
 mod binding;
 mod connection;
@@ -15,6 +16,7 @@ mod netlink;
 mod options;
 mod outbound;
 pub(crate) mod player_address;
+mod player_datagrams;
 mod players;
 mod send_budget;
 pub(crate) mod socket;
@@ -57,6 +59,7 @@ pub(crate) struct Network {
     input_memory: input_memory::InputMemory,
     send_budget: send_budget::SendBudget,
     outbound: outbound::Outbound,
+    agones: Option<Box<agones::AgonesThread>>,
 }
 
 impl Network {

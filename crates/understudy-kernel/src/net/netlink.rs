@@ -9,7 +9,6 @@ use super::inbox::Route;
 use super::interfaces::{INTERFACES, Interface};
 use crate::context::Context;
 use crate::failure::*;
-use crate::identity::PROCESS_ID;
 use crate::open_file::FileId;
 
 /// `struct nlmsghdr`.
@@ -81,18 +80,13 @@ impl Context<'_> {
         let (header, body) = Header::read_from_prefix(request).map_err(|_| EINVAL)?;
         let socket = self.kernel.get_socket_mut(id);
         check_condition(socket.has_datagram_capacity(), Failure::Errno(libc::ENOBUFS))?;
-        socket.local = Address::Netlink(PROCESS_ID);
+        let [port_id, ..] = socket.identity;
+        socket.local = Address::Netlink(port_id);
         let encode_message = |kind: i32, flags: i32, body: Vec<u8>| {
             let length = (size_of::<Header>() + body.len()) as u32;
             [
-                Header {
-                    length,
-                    kind: kind as u16,
-                    flags: flags as u16,
-                    port_id: PROCESS_ID,
-                    ..header
-                }
-                .as_bytes(),
+                Header { length, kind: kind as u16, flags: flags as u16, port_id, ..header }
+                    .as_bytes(),
                 &body,
             ]
             .concat()

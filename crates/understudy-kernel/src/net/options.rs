@@ -14,7 +14,6 @@ use super::tables::TCP_INFO_BYTES;
 use crate::context::Context;
 use crate::duration::TimeFormat;
 use crate::failure::*;
-use crate::identity::{GROUP_ID, PROCESS_ID, USER_ID};
 use crate::kernel::{Kernel, MAX_WRITE_BYTES};
 use crate::readiness::{READABLE, WRITABLE};
 
@@ -269,7 +268,7 @@ impl Socket {
             (SOL_SOCKET, libc::SO_SNDTIMEO) => encode_timeout(self.options.send_timeout),
             (SOL_SOCKET, libc::SO_LINGER) => self.options.linger.as_bytes().to_vec(),
             (SOL_SOCKET, libc::SO_PEERCRED) if self.domain == Domain::Unix => {
-                [PROCESS_ID, USER_ID, GROUP_ID].as_bytes().to_vec()
+                self.peer_identity.as_bytes().to_vec()
             }
             (SOL_SOCKET, libc::SO_BINDTODEVICE) | (IPPROTO_IP, libc::IP_OPTIONS) => Vec::new(),
             (IPPROTO_TCP, libc::TCP_CONGESTION) => b"cubic\0".to_vec(),

@@ -4,8 +4,10 @@
 //! address range. From then on a new player gets an address that no player has had. Servers
 //! trust loopback and private addresses and limit clients per address or subnet, so players are in
 //! neither range, and 16,384 consecutive ones have different /24 networks and ports. Further sessions of
-//! the player have the same IP address and other ports.
+//! the player have the same IP address and other ports, unless they have the source id of an earlier one: that is
+//! the same socket of a client behind another relay, and keeps its address.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::player::packet::{ClientTag, SessionIdentity};
+use understudy_protocol::player::source::SourceId;
 
 /// 100.64.0.0/10, the shared address space of carrier-grade NAT.
 const IPV4_BASE: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
@@ -29,6 +32,7 @@ const MAX_DEPARTED_SESSION_COUNT: usize = 1024;
 
 /// Returns the address at which the program sees `player`, if that is the first session of its player.
 /// A socket that accepts IPv4 sees the IPv4 form.
+#[inline(always)]
 pub fn get_player_address(player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
     let network = player.0 % NETWORK_COUNT;
     let host = player.0 / NETWORK_COUNT % HOSTS_PER_NETWORK + 1;
@@ -37,6 +41,7 @@ pub fn get_player_address(player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
     SocketAddr::new(compose_ip_address(network, host, is_ipv6), port)
 }
 
+#[inline(always)]
 fn compose_ip_address(network: u32, host: u32, is_ipv6: bool) -> IpAddr {
     if is_ipv6 {
         IpAddr::from([IPV6_PREFIX[0], IPV6_PREFIX[1], network as u16, host as u16, 0, 0, 0, 1])
@@ -46,6 +51,7 @@ fn compose_ip_address(network: u32, host: u32, is_ipv6: bool) -> IpAddr {
 }
 
 /// The inverse of [`get_player_address`].
+#[inline(always)]
 fn find_player(address: SocketAddr) -> Option<PlayerIndex> {
     let (network, host) = match address.ip() {
         IpAddr::V4(ip) => (ip.to_bits().checked_sub(IPV4_BASE)? >> 8, ip.to_bits() & 0xff),
@@ -55,8 +61,8 @@ fn find_player(address: SocketAddr) -> Option<PlayerIndex> {
     let index = (generation * HOSTS_PER_NETWORK + host.checked_sub(1)?)
         .checked_mul(NETWORK_COUNT)?
         .checked_add(network)?;
-    Some(PlayerIndex(index))
-        .filter(|&player| get_player_address(player, address.is_ipv6()) == address)
+    let player = PlayerIndex(index);
+    (get_player_address(player, address.is_ipv6()) == address).then_some(player)
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -66,6 +72,9 @@ struct Session {
     /// The index that determines the IP address: that of the first session, or one that was allocated.
     first_session: PlayerIndex,
     port: u16,
+    source_id: Option<SourceId>,
+    /// Selects the socket in an `SO_REUSEPORT` group.
+    flow: u32,
 }
 
 impl Session {
@@ -114,17 +123,29 @@ impl PlayerAddresses {
         self.allocate_address(player)
     }
 
+    /// Gives `player` an address. Returns its flow, which is `flow` unless it continues an earlier session.
     pub(super) fn add_session(
         &mut self,
         player: PlayerIndex,
-        identity: &SessionIdentity,
+        (identity, source_id): (SessionIdentity, Option<SourceId>),
+        flow: u32,
         machine_version: MachineVersion,
-    ) {
+    ) -> u32 {
         let allocates_addresses = machine_version >= MachineVersion::Third;
         if allocates_addresses && player.0 >= ADDRESS_COUNT {
             self.next_address_index.get_or_insert(0);
         }
         let (player_id, client_tag) = (identity.claims.player_id, identity.get_client_tag());
+        if source_id.is_some()
+            && let Some(&session) = self
+                .sessions
+                .values()
+                .find(|it| (it.player_id, it.source_id) == (player_id, source_id))
+        {
+            self.further_sessions.extend([false, true].map(|it| (session.get_address(it), player)));
+            self.sessions.insert(player, session);
+            return session.flow;
+        }
         let mut sessions = self.sessions.values();
         let sibling = sessions.find(|it| (it.player_id, it.client_tag) == (player_id, client_tag));
         let first_session =
@@ -133,7 +154,7 @@ impl PlayerAddresses {
             self.mark_address_used(first_session);
         }
         let port = get_player_address(player, false).port();
-        let mut session = Session { player_id, client_tag, first_session, port };
+        let mut session = Session { player_id, client_tag, first_session, port, source_id, flow };
         if first_session != player {
             while session.port == get_player_address(first_session, false).port()
                 || self.further_sessions.contains_key(&session.get_address(false))
@@ -143,6 +164,7 @@ impl PlayerAddresses {
             self.further_sessions.extend([false, true].map(|it| (session.get_address(it), player)));
         }
         self.sessions.insert(player, session);
+        flow
     }
 
     pub(super) fn end_session(&mut self, player: PlayerIndex) {
@@ -152,11 +174,18 @@ impl PlayerAddresses {
             && let Some(session) = self.sessions.remove(&oldest)
         {
             for is_ipv6 in [false, true] {
-                self.further_sessions.remove(&session.get_address(is_ipv6));
+                // A successor may have the address.
+                if let Entry::Occupied(entry) =
+                    self.further_sessions.entry(session.get_address(is_ipv6))
+                    && *entry.get() == oldest
+                {
+                    entry.remove();
+                }
             }
         }
     }
 
+    #[inline(always)]
     pub(super) fn get_address(&self, player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
         // Most matches have one session for each player, and need no lookup for a datagram.
         if !self.further_sessions.is_empty()
@@ -174,13 +203,20 @@ impl PlayerAddresses {
 
     /// Returns whether `address`, for which [`Self::find_player`] has returned `player`, is the address of
     /// that session, and not of a forgotten one.
+    #[inline(always)]
     pub(super) fn has_address(&self, player: PlayerIndex, address: SocketAddr) -> bool {
         self.next_address_index.is_none() || self.get_address(player, address.is_ipv6()) == address
     }
 
     /// Returns the session, present or not, that has `address`.
+    #[inline(always)]
     pub(super) fn find_player(&self, address: SocketAddr) -> Option<PlayerIndex> {
-        self.further_sessions.get(&address).copied().or_else(|| find_player(address))
+        if !self.further_sessions.is_empty()
+            && let Some(&player) = self.further_sessions.get(&address)
+        {
+            return Some(player);
+        }
+        find_player(address)
     }
 
     /// Returns the content of `/proc/net/players`: both forms of each IP address, and its player id.
@@ -222,11 +258,11 @@ mod tests {
         let mut addresses = PlayerAddresses::default();
         // These indexes have equal ports.
         let players = [0, 1, 2].map(|round| PlayerIndex(round * NETWORK_COUNT));
-        players
-            .iter()
-            .for_each(|&player| addresses.add_session(player, &identity, MachineVersion::Third));
+        for player in players {
+            addresses.add_session(player, (identity, None), 0, MachineVersion::Third);
+        }
         for player in (3 * NETWORK_COUNT..4 * NETWORK_COUNT + 9).map(PlayerIndex) {
-            addresses.add_session(player, &identity, MachineVersion::Third);
+            addresses.add_session(player, (identity, None), 0, MachineVersion::Third);
             addresses.end_session(player);
         }
         for (player, port) in players.into_iter().zip(40_000..) {
@@ -241,7 +277,7 @@ mod tests {
     fn join_player(addresses: &mut PlayerAddresses, index: u32, player_id: u64) -> SocketAddr {
         let claims = TokenClaims { player_id, expires_at: WallTime(0), session_limit: 9 };
         let identity = SessionIdentity { claims, salt: [0; 16] };
-        addresses.add_session(PlayerIndex(index), &identity, MachineVersion::Third);
+        addresses.add_session(PlayerIndex(index), (identity, None), 0, MachineVersion::Third);
         let address = addresses.get_address(PlayerIndex(index), false);
         assert_eq!(addresses.find_player(address), Some(PlayerIndex(index)));
         assert!(addresses.has_address(PlayerIndex(index), address));

@@ -7,7 +7,8 @@ use understudy_protocol::gateway::GATEWAY_PORT;
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
-use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::source::decode_logged_identity;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{Port, Transport};
 
 use super::Network;
@@ -32,6 +33,9 @@ pub(super) const MAX_PENDING_INPUT_COUNT: u32 = 2048;
 /// The bound on the unread inputs that departed players leave in one accept queue. Beyond it, the connection
 /// of a player is dropped when it leaves. None of its inputs has been acknowledged.
 const MAX_DEPARTED_BYTES: usize = 8 << 20;
+
+/// A record with fewer bytes for each player is unlikely to hold an input of each.
+const MIN_EVENT_BYTES_PER_PLAYER: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Player {
@@ -69,8 +73,16 @@ impl Socket {
 }
 
 impl Network {
-    pub(super) fn accepts_datagrams(&self, player: PlayerIndex) -> bool {
-        self.players.get(player).is_some_and(|state| state.port.transport == Transport::Udp)
+    /// Returns the present UDP player that has `address`.
+    #[inline(always)]
+    pub(super) fn find_datagram_receiver(
+        &self,
+        address: std::net::SocketAddr,
+    ) -> Option<PlayerIndex> {
+        let player = self.player_addresses.find_player(address)?;
+        let is_receiver = self.players.get(player)?.port.transport == Transport::Udp
+            && self.player_addresses.has_address(player, address);
+        is_receiver.then_some(player)
     }
 
     pub(super) fn count_consumed_inputs(&mut self, player: PlayerIndex, input_count: u64) {
@@ -153,10 +165,19 @@ impl Player {
 }
 
 impl Kernel {
+    /// Starts to load what the events in `record_bytes` touch, if they probably concern most players.
+    pub fn prefetch_players(&self, record_bytes: usize) {
+        let players = &self.network.players;
+        if record_bytes >= players.get_ids().len() * MIN_EVENT_BYTES_PER_PLAYER {
+            prefetch_value(players.get_values());
+        }
+    }
+
     /// Emits the outputs that report the progress of the step. Call it last in every step.
     pub fn finish_step(&mut self, guest: &mut dyn Guest) {
         self.file_system.expire_stale_answers();
         Context::new(self, guest).finish_outbound_step();
+        self.emit_sdk_report(guest);
         for player in self.network.unreported_players.drain(..) {
             if let Some(state) = self.network.players.get_mut(player) {
                 state.report_consumption(guest, player);
@@ -169,7 +190,19 @@ impl Kernel {
     /// Returns the socket that `player` reaches on `port`, whichever local address it is bound to. A
     /// socket that is connected to the player comes first, then an address that is no broadcast address,
     /// then IPv4, then a non-loopback address.
+    #[inline(always)]
     fn find_player_socket(&self, player: PlayerIndex, port: Port, flow: u32) -> Option<FileId> {
+        if let &[id] = self.get_bound_sockets(port)
+            && let socket @ Socket { remote: None, local: Address::Ip(local), .. } =
+                self.get_socket(id)
+        {
+            return (socket.is_receiving() && !local.ip().is_multicast()).then_some(id);
+        }
+        self.rank_player_sockets(player, port, flow)
+    }
+
+    #[inline(never)]
+    fn rank_player_sockets(&self, player: PlayerIndex, port: Port, flow: u32) -> Option<FileId> {
         self.select_socket(port, flow, |socket| {
             let local_ip = socket.get_local_ip_address().ip();
             let remote = socket.get_remote_ip_address();
@@ -349,16 +382,16 @@ impl Context<'_> {
             self.kernel.network.players.get_or_insert_with(player, || Player::new(port, 0, None));
             return self.apply_gateway_join(player);
         }
-        if !self.kernel.is_first_release_log()
-            && let Some(identity) = SessionIdentity::decode_bytes(identity)
-        {
-            let machine_version = self.kernel.machine_version;
-            self.kernel.network.player_addresses.add_session(player, &identity, machine_version);
-        }
         let is_third_machine = self.kernel.machine_version >= MachineVersion::Third;
         let join_count = self.kernel.network.join_counts.entry(port).or_default();
-        let flow = if is_third_machine { *join_count } else { player.0 };
+        let mut flow = if is_third_machine { *join_count } else { player.0 };
         *join_count = join_count.wrapping_add(1);
+        if !self.kernel.is_first_release_log()
+            && let Some(identity) = decode_logged_identity(identity)
+        {
+            let Kernel { network, machine_version, .. } = &mut *self.kernel;
+            flow = network.player_addresses.add_session(player, identity, flow, *machine_version);
+        }
         let socket = self.kernel.find_player_socket(player, port, flow);
         // The inputs of a UDP player wait for a socket.
         if socket.is_none() && !(is_third_machine && port.transport == Transport::Udp) {

@@ -16,6 +16,7 @@ use super::input_backlog::InputBacklog;
 use super::input_memory::RemoteSender;
 use super::options::Options;
 use crate::context::Context;
+use crate::credentials::Credentials;
 use crate::failure::*;
 use crate::fs::node::NodeId;
 use crate::kernel::Kernel;
@@ -89,10 +90,13 @@ pub(crate) struct Socket {
     /// The bytes that were unacknowledged when the player left or the outbound connection failed.
     pub(super) undelivered_byte_count: usize,
     pub(super) options: Options,
+    /// The process, user and group that have created the socket, and those of its local peer if it has had one.
+    pub(super) identity: [u32; 3],
+    pub(super) peer_identity: [u32; 3],
 }
 
 impl Socket {
-    pub(super) fn new(domain: Domain, kind: Kind) -> Self {
+    pub(super) fn new(domain: Domain, kind: Kind, identity: [u32; 3]) -> Self {
         let local = match domain {
             Domain::Ipv4 => Address::Ip((Ipv4Addr::UNSPECIFIED, 0).into()),
             Domain::Ipv6 => Address::Ip((Ipv6Addr::UNSPECIFIED, 0).into()),
@@ -120,6 +124,8 @@ impl Socket {
             is_lingering: false,
             undelivered_byte_count: 0,
             options: Options::default(),
+            identity,
+            peer_identity: identity,
         }
     }
 
@@ -138,6 +144,7 @@ impl Socket {
     }
 
     /// Returns the local address of an IP socket. Its port is 0 before the socket is bound.
+    #[inline(always)]
     pub(super) fn get_local_ip_address(&self) -> SocketAddr {
         match self.local {
             Address::Ip(address) => address,
@@ -209,6 +216,13 @@ impl Kernel {
         check_condition(matches!(self.files[id].object, Object::Socket(_)), ENOTSOCK).map(|()| id)
     }
 
+    fn create_socket(&self, domain: Domain, kind: Kind) -> Object {
+        let Credentials { user_ids, group_ids, .. } = self.get_credentials();
+        let identity = [self.process.get_selected_id(), user_ids.effective, group_ids.effective];
+        Object::Socket(Box::new(Socket::new(domain, kind, identity)))
+    }
+
+    #[inline(always)]
     pub(super) fn get_socket(&self, id: FileId) -> &Socket {
         match &self.files[id].object {
             Object::Socket(socket) => socket,
@@ -216,6 +230,7 @@ impl Kernel {
         }
     }
 
+    #[inline(always)]
     pub(super) fn get_socket_mut(&mut self, id: FileId) -> &mut Socket {
         match &mut self.files[id].object {
             Object::Socket(socket) => socket,
@@ -254,7 +269,7 @@ impl Context<'_> {
                 ));
             }
         })?;
-        self.kernel.open_anonymous_file(Object::Socket(Box::new(Socket::new(domain, kind))), flags)
+        self.kernel.open_anonymous_file(self.kernel.create_socket(domain, kind), flags)
     }
 
     pub fn handle_socketpair(
@@ -269,9 +284,8 @@ impl Context<'_> {
         check_condition(domain == Domain::Unix, EOPNOTSUPP)?;
         let descriptors = self.reserve_descriptor_pair(address)?;
         let files = descriptors.map(|descriptor| {
-            let file = self
-                .kernel
-                .create_anonymous_file(Object::Socket(Box::new(Socket::new(domain, kind))), flags);
+            let file =
+                self.kernel.create_anonymous_file(self.kernel.create_socket(domain, kind), flags);
             self.kernel.install_descriptor(descriptor, file, flags);
             file
         });

@@ -63,7 +63,7 @@ impl Kernel {
         }
     }
 
-    fn get_send_capacity(&self, socket: &Socket) -> usize {
+    pub(super) fn get_send_capacity(&self, socket: &Socket) -> usize {
         match socket.peer {
             Peer::Player(player)
                 if self.network.send_budget.is_reduced(player)
@@ -232,7 +232,7 @@ impl Context<'_> {
         };
         let result = result.and(check_condition(!socket.is_write_shut, EPIPE));
         if result == Err(EPIPE) && flags & libc::MSG_NOSIGNAL == 0 {
-            self.guest.raise_signal(libc::SIGPIPE);
+            self.raise_signal(libc::SIGPIPE);
         }
         result
     }

@@ -9,7 +9,6 @@ use super::interfaces::find_interface;
 use super::options::{DEFAULT_BUFFER_BYTES, MAX_BUFFER_BYTES};
 use super::socket::{Domain, Peer, Socket};
 use crate::fs::status::get_socket_inode;
-use crate::identity::USER_ID;
 use crate::kernel::Kernel;
 use crate::open_file::Object;
 
@@ -133,9 +132,10 @@ pub(crate) fn format_sockets(kernel: &Kernel, is_tcp: bool, is_ipv6: bool) -> St
     });
     for (index, (id, socket)) in listed_sockets.enumerate() {
         let remote = socket.get_remote_ip_address().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
+        let [_, user_id, _] = socket.identity;
         writeln!(
             text,
-            "{index:4}: {} {} {:02X} 00000000:{:08X} 00:00000000 00000000 {USER_ID:5}        0 {} 1 0000000000000000 0",
+            "{index:4}: {} {} {:02X} 00000000:{:08X} 00:00000000 00000000 {user_id:5}        0 {} 1 0000000000000000 0",
             format_address(socket.get_effective_address(), is_ipv6),
             format_address(remote, is_ipv6),
             socket.get_state(),

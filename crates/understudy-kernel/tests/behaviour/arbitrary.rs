@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use libc::*;
 use understudy_kernel::Outcome;
+use understudy_kernel::identity::PROCESS_ID;
 use understudy_protocol::files::FileKind;
 use zerocopy::IntoBytes;
 
@@ -166,7 +167,7 @@ fn run_actions(seed: u64, memory: &Memory, restores: bool) -> Vec<Outcome> {
         machine.open_server("::", UDP_PORT, 0);
         machine.open_server("0.0.0.0", TCP_PORT, 0);
     }
-    machine.kernel.set_descriptor_limit(9);
+    machine.kernel.set_descriptor_limit(PROCESS_ID, 9);
     machine.guest.private_memory = Some(vec![0; MEMORY_BYTES]);
     let mut blocked_calls: BTreeMap<u32, (i64, [u64; 6], Outcome, bool)> = BTreeMap::new();
     let (mut outcomes, mut player_count) = (Vec::new(), 0);

@@ -6,6 +6,7 @@ mod listings;
 mod stale_files;
 
 use libc::*;
+use understudy_kernel::identity::PROCESS_ID;
 use understudy_kernel::{Errno, FileError, WrittenKind};
 use understudy_protocol::files::{DirectoryEntry, FileKind, FileResult, ResolvedPaths};
 use understudy_protocol::output::ConsoleStream;
@@ -327,7 +328,7 @@ fn reports_changes_to_a_watched_directory() {
 #[test]
 fn closes_only_marked_descriptors_on_exec_and_enforces_the_limit() {
     let mut machine = create_machine();
-    machine.kernel.set_descriptor_limit(5);
+    machine.kernel.set_descriptor_limit(PROCESS_ID, 5);
     assert_eq!(
         [O_CLOEXEC, 0, 0].map(|flags| machine.open_path("/dev/null", flags)),
         [3, 4, negate_errno(EMFILE)]

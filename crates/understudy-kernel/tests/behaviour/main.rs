@@ -12,6 +12,8 @@ mod files;
 mod input_backlog;
 mod input_memory;
 mod outbound;
+mod owners;
+mod player_datagrams;
 mod players;
 mod refused_updates;
 mod resources;

@@ -3,6 +3,7 @@
 use libc::*;
 use understudy_kernel::get_player_address;
 use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::source::{SourceId, encode_logged_identity};
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::TokenClaims;
 use zerocopy::IntoBytes;
@@ -437,6 +438,55 @@ fn join_with_identity(
     let player = PlayerIndex(index);
     machine.apply_event(Event::Join { player, port: UDP_PORT, identity: &identity });
     machine.send_input(player, b"ping");
+}
+
+/// Joins the session `index` of `player_id` for a client of a relay, and sends one datagram.
+fn join_with_source(machine: &mut Machine, index: u32, player_id: u64, source_byte: u8) {
+    let claims = TokenClaims { player_id, expires_at: WallTime(0), session_limit: 4096 };
+    let identity = SessionIdentity { claims, salt: [0; 16] };
+    let identity = encode_logged_identity(&identity, Some(SourceId([source_byte; 16])));
+    let player = PlayerIndex(index);
+    machine.apply_event(Event::Join { player, port: UDP_PORT, identity: &identity });
+    machine.send_input(player, b"ping");
+}
+
+#[test]
+fn a_session_with_the_source_of_an_earlier_one_has_its_address_and_its_socket() {
+    let mut machine = create_machine();
+    let sockets = [(); 3].map(|()| {
+        let socket = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+        machine.set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+        assert_eq!(machine.apply_address(SYS_bind, socket, "0.0.0.0:7777".parse().unwrap()), 0);
+        socket
+    });
+    let sources = [(7, 1), (7, 2), (8, 1)];
+    let addresses = [0, 1, 2].map(|index| {
+        join_with_source(&mut machine, index as u32, sources[index].0, sources[index].1);
+        machine.receive_from(sockets[index], 16, 0).2.unwrap()
+    });
+    let expected = ["100.64.0.1:40000", "100.64.0.1:40001", "100.64.2.1:40002"];
+    assert_eq!(addresses.map(|address| address.to_string()), expected);
+
+    // The first sessions are forgotten after 1,024 others have ended.
+    let mut current_indexes = [0, 1];
+    for index in 3..1_100 {
+        let source_index = index as usize % 2;
+        let predecessor = PlayerIndex(std::mem::replace(&mut current_indexes[source_index], index));
+        if index % 3 == 0 {
+            machine.apply_event(Event::Leave { player: predecessor });
+        }
+        join_with_source(&mut machine, index, 7, sources[source_index].1);
+        machine.apply_event(Event::Leave { player: predecessor });
+        if index % 500 == 0 {
+            machine.restore_kernel();
+        }
+        let (socket, address) = (sockets[source_index], addresses[source_index]);
+        assert_eq!(machine.receive_from(socket, 16, 0).2, Some(address));
+        machine.kernel.finish_step(&mut machine.guest);
+        machine.guest.encoded_outputs.clear();
+        assert_eq!(machine.send_to(socket, b"pong", address), 4);
+        machine.assert_outputs(&[Output::Update { player: PlayerIndex(index), payload: b"pong" }]);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use understudy_kernel::{
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::index::TreeIndex;
-use understudy_protocol::ids::ContentHash;
+use understudy_protocol::ids::{ContentHash, PlayerIndex};
 use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
 
@@ -56,14 +56,30 @@ impl IndexSource for TestGuest {
 }
 
 impl Guest for TestGuest {
-    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
-        self.translate_address(address, buffer.len())
-            .map(|address| self.read_mapping(address, buffer))
+    fn get_memory(&mut self, address: u64, length: usize) -> Result<&[u8], Errno> {
+        let address = self.translate_address(address, length)?;
+        // SAFETY: The address is that of a live buffer. A path is read in aligned chunks, which may
+        // extend beyond its allocation but not beyond its page.
+        Ok(unsafe { std::slice::from_raw_parts(address as *const u8, length) })
     }
 
-    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
-        self.translate_address(address, bytes.len())
-            .map(|address| self.write_mapping(address, bytes))
+    fn get_memory_mut(&mut self, address: u64, length: usize) -> Result<&mut [u8], Errno> {
+        let address = self.translate_address(address, length)?;
+        // SAFETY: The range is within a live buffer that nothing else accesses during the syscall.
+        Ok(unsafe { std::slice::from_raw_parts_mut(address as *mut u8, length) })
+    }
+
+    fn emit_update(
+        &mut self,
+        player: PlayerIndex,
+        address: u64,
+        length: usize,
+    ) -> Result<(), Errno> {
+        let mut outputs = std::mem::take(&mut self.encoded_outputs);
+        let result = (self.get_memory(address, length))
+            .map(|payload| encode_into(&Output::Update { player, payload }, &mut outputs));
+        self.encoded_outputs = outputs;
+        result
     }
 
     fn read_mapping(&mut self, address: u64, buffer: &mut [u8]) {
@@ -151,7 +167,7 @@ impl Guest for TestGuest {
         encode_into(output, &mut self.encoded_outputs);
     }
 
-    fn raise_signal(&mut self, signal: i32) {
+    fn raise_signal(&mut self, signal: i32, _: u32) {
         self.pending_signals |= 1 << (signal - 1);
     }
 
@@ -165,12 +181,25 @@ impl Guest for TestGuest {
         Some(SignalInformation { number: index + 1, ..SignalInformation::default() })
     }
 
-    fn get_process_statistics(&self) -> ProcessStatistics {
-        ProcessStatistics {
+    fn get_committed_bytes(&self) -> u64 {
+        8192
+    }
+
+    fn get_cpu_time(&self) -> u64 {
+        0
+    }
+
+    fn get_process_statistics(&self, id: u32) -> Option<ProcessStatistics> {
+        Some(ProcessStatistics {
+            name: self.thread_name,
+            state: 'R',
+            parent_id: 1,
+            group_id: id,
+            session_id: id,
             thread_ids: vec![100, 101],
             resident_bytes: 8192,
             ..ProcessStatistics::default()
-        }
+        })
     }
 
     fn get_thread_cpu_time(&self, thread: u32) -> u64 {
@@ -181,7 +210,7 @@ impl Guest for TestGuest {
         Some(&mut self.thread_name)
     }
 
-    fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8> {
+    fn read_process_file(&mut self, _: u32, file: ProcessFile) -> Vec<u8> {
         format!("{file:?}").into()
     }
 }

@@ -6,6 +6,7 @@ use understudy_kernel::{Guest, Kernel, Outcome, ThreadId};
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::{
     ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
+    InodeMetadata, Owner,
 };
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::log::{Event, MachineVersion};
@@ -21,6 +22,8 @@ pub struct Machine {
     pub guest: TestGuest,
     /// The kind and content of each host file, by absolute path.
     pub host_files: BTreeMap<String, (FileKind, Vec<u8>)>,
+    /// The owner of all host files, if they stand for an image.
+    pub file_owner: Option<Owner>,
     pub request_count: usize,
 }
 
@@ -32,9 +35,10 @@ impl Machine {
     pub fn with_version(program: &ProgramSpec, version: MachineVersion) -> Self {
         let guest = TestGuest::default();
         Self {
-            kernel: Kernel::new(program, version, guest.get_time(), guest.get_wall_time()),
+            kernel: Kernel::new(program, version, guest.get_wall_time()),
             guest,
             host_files: BTreeMap::new(),
+            file_owner: None,
             request_count: 0,
         }
     }
@@ -71,7 +75,7 @@ impl Machine {
             size: content.len() as u64,
             modified_seconds: 1,
             modified_nanoseconds: 2,
-            inode: Default::default(),
+            inode: InodeMetadata { owner: self.file_owner, ..Default::default() },
         })
     }
 

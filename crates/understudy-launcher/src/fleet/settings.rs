@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use understudy_operator::ImageSettings;
 use understudy_operator::config::HostLimits;
 use understudy_operator::files::read_toml;
 use understudy_operator::gateway::{GATEWAY_CONFIG_FILE, GatewayConfig};
@@ -21,6 +22,7 @@ pub(super) struct HostSettings {
     pub state_directory: PathBuf,
     pub hidden_paths: Vec<PathBuf>,
     pub system_paths: Option<Vec<PathBuf>>,
+    pub images: ImageSettings,
     pub limits: HostLimits,
 }
 
@@ -30,6 +32,7 @@ impl From<&AgentConfig> for HostSettings {
             state_directory: config.state_directory.clone(),
             hidden_paths: config.hidden_paths.clone(),
             system_paths: config.system_paths.clone(),
+            images: config.images.clone(),
             limits: config.limits.clone(),
         }
     }
@@ -123,12 +126,14 @@ impl ExistingFleet {
             state_directory: DEFAULT_STATE_DIRECTORY.into(),
             hidden_paths: Vec::new(),
             system_paths: None,
+            images: ImageSettings::default(),
             limits: HostLimits::default(),
         });
         HostSettings {
             state_directory: options.state_directory.clone().unwrap_or(inherited.state_directory),
             hidden_paths: inherited.hidden_paths,
             system_paths: inherited.system_paths,
+            images: inherited.images,
             limits: options.limits.merge_defaults(&inherited.limits),
         }
     }

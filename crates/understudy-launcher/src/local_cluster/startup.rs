@@ -256,6 +256,7 @@ impl<'a> Startup<'a> {
             credentials_directory: "credentials".into(),
             hidden_paths: OWNED_ENTRIES.iter().map(|name| self.get_path(name)).collect(),
             system_paths: self.options.system_paths.clone(),
+            images: Default::default(),
             arbiter: self.create_arbiter_config(),
             limits: self.manifest.get_host_limits(),
         };

@@ -1,9 +1,10 @@
-//! The control messages of cmsg(3) that carry the local address and the segment size of a packet.
+//! The control messages of cmsg(3) that carry the local address, the segment size and the arrival time of a packet.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
 use socket2::Socket;
+use understudy_protocol::time::WallTime;
 
 use super::read_array;
 use crate::socket_option::set_socket_option;
@@ -17,9 +18,9 @@ const ALIGNMENT_BYTES: usize = size_of::<usize>();
 /// The offset of `ipi_spec_dst` in `in_pktinfo`. Unlike `ipi_addr`, it is never a broadcast address.
 const IPV4_LOCAL_IP_OFFSET: usize = std::mem::offset_of!(libc::in_pktinfo, ipi_spec_dst);
 
-/// Room for the most that one packet has: an `in6_pktinfo`, an `in_pktinfo` and a segment size, with
-/// their headers.
-pub(super) const CONTROL_BUFFER_BYTES: usize = 96;
+/// Room for the most that one packet has: an `in6_pktinfo`, an `in_pktinfo`, and a segment size or an
+/// arrival time, with their headers.
+pub(super) const CONTROL_BUFFER_BYTES: usize = 104;
 
 /// The longest message that a socket receives after [`request_coalescing`].
 pub const MAX_COALESCED_BYTES: usize = 1 << 16;
@@ -46,6 +47,14 @@ pub fn request_coalescing(socket: &UdpSocket) -> io::Result<()> {
     let is_enabled: libc::c_int = 1;
     // SAFETY: the value of the option is an integer.
     unsafe { set_socket_option(socket, libc::SOL_UDP, libc::UDP_GRO, &is_enabled) }
+}
+
+/// Makes the kernel report when each packet arrived, for [`super::ReceiveBatch::get_timed_packets`].
+/// `socket` must not coalesce packets.
+pub fn request_arrival_times(socket: &UdpSocket) -> io::Result<()> {
+    let is_enabled: libc::c_int = 1;
+    // SAFETY: the value of the option is an integer.
+    unsafe { set_socket_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &is_enabled) }
 }
 
 /// Returns the level, the type and the data of each message in `control`.
@@ -87,6 +96,16 @@ pub(super) fn decode_segment_size(control: &[u8]) -> Option<usize> {
         (level, message_type) == (libc::SOL_UDP, libc::UDP_GRO)
     })?;
     libc::c_int::from_ne_bytes(*data.first_chunk()?).try_into().ok()
+}
+
+/// Returns the `timespec` that `SO_TIMESTAMPNS` of socket(7) adds to `control`.
+pub(super) fn decode_arrival_time(control: &[u8]) -> Option<WallTime> {
+    let (.., data) = iterate_messages(control).find(|&(level, message_type, _)| {
+        (level, message_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS)
+    })?;
+    let ([seconds, nanoseconds], _) = data.as_chunks() else { return None };
+    let nanoseconds = u64::from_ne_bytes(*nanoseconds);
+    u64::from_ne_bytes(*seconds).checked_mul(1_000_000_000)?.checked_add(nanoseconds).map(WallTime)
 }
 
 /// The control messages of an outgoing packet.

@@ -8,7 +8,7 @@ mod send;
 pub use bind::{
     PeerSockets, bind_peer_sockets, bind_socket, bind_steered_sockets, get_shard_index,
 };
-pub use control::{MAX_COALESCED_BYTES, request_coalescing};
+pub use control::{MAX_COALESCED_BYTES, request_arrival_times, request_coalescing};
 pub use receive::ReceiveBatch;
 pub use send::{SendBatch, SendCounters};
 

@@ -15,6 +15,9 @@ use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
 /// The payload limit of one GSO message, which must fit the 16-bit length of an IP packet.
 const MAX_MESSAGE_BYTES: usize = 65_000;
 
+/// Most flushes have at most this many messages, and then initialize no more headers.
+const SHORT_BATCH_MESSAGE_COUNT: usize = 8;
+
 /// The leading bytes that select the receiving socket. Over loopback and virtual interfaces the
 /// receiver steers a GSO message as a whole, so all its segments must agree in these bytes.
 const STEERING_PREFIX_BYTES: usize = MATCH_ID_OFFSET + 8;
@@ -92,9 +95,20 @@ impl SendBatch {
         if self.messages.is_empty() {
             return;
         }
-        let mut headers = [create_message_header(); BATCH_PACKET_COUNT];
-        let mut vectors =
-            [libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }; BATCH_PACKET_COUNT];
+        match self.messages.len() {
+            ..=SHORT_BATCH_MESSAGE_COUNT => self.send_messages::<SHORT_BATCH_MESSAGE_COUNT>(),
+            _ => self.send_messages::<BATCH_PACKET_COUNT>(),
+        }
+        self.payloads.clear();
+        self.messages.clear();
+        self.packet_count = 0;
+    }
+
+    /// Sends the queued messages, of which there are at most `CAPACITY`.
+    #[inline(never)]
+    fn send_messages<const CAPACITY: usize>(&mut self) {
+        let mut headers = [create_message_header(); CAPACITY];
+        let mut vectors = [libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }; CAPACITY];
         for ((message, header), vector) in self.messages.iter().zip(&mut headers).zip(&mut vectors)
         {
             let payload = &self.payloads[message.payload_range.clone()];
@@ -134,9 +148,6 @@ impl SendBatch {
                 next_index += 1;
             }
         }
-        self.payloads.clear();
-        self.messages.clear();
-        self.packet_count = 0;
     }
 
     /// Drops a refused single packet. The segments of a refused GSO message are sent singly,

@@ -10,8 +10,10 @@ use utoipa::ToSchema;
 pub enum ErrorCode {
     /// The request is malformed or exceeds a limit.
     InvalidRequest,
-    /// The operator token is missing or wrong.
+    /// The token is missing, wrong, revoked or expired.
     Unauthorized,
+    /// The scope of the token does not allow the request.
+    Forbidden,
     /// The match, host or file does not exist.
     NotFound,
     /// Another match has the name.
@@ -20,6 +22,10 @@ pub enum ErrorCode {
     Conflict,
     /// The program cannot be executed, or it ended or did not listen during the start.
     ProgramFailed,
+    /// The pool has no ready match. The request has allocated none.
+    PoolEmpty,
+    /// Events after the cursor may have been deleted or lost.
+    CursorExpired,
     /// No suitable host has room.
     NoCapacity,
     /// The arbiter did not answer.
@@ -39,8 +45,10 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::NameTaken | Self::Conflict => StatusCode::CONFLICT,
+            Self::NameTaken | Self::Conflict | Self::PoolEmpty => StatusCode::CONFLICT,
+            Self::CursorExpired => StatusCode::GONE,
             Self::ProgramFailed => StatusCode::UNPROCESSABLE_ENTITY,
             Self::NoCapacity | Self::ArbiterUnavailable | Self::HostUnavailable => {
                 StatusCode::SERVICE_UNAVAILABLE

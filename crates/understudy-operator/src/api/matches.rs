@@ -5,10 +5,13 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_protocol::crash::{CoreFile, Crash};
 use understudy_protocol::overload::{OverloadCause, OverloadReport};
 use understudy_protocol::program::{ExitStatus, Port};
 use understudy_protocol::records::ReconfigurationCause;
 use utoipa::{IntoParams, ToSchema};
+
+use super::{Counter, Phase, ValueList};
 
 /// The condition of a match.
 #[derive(
@@ -31,16 +34,16 @@ use utoipa::{IntoParams, ToSchema};
 pub enum MatchState {
     /// A match with destinations is protected, but does not listen on all its ports yet.
     Starting,
-    /// The agents of the primary and of the backup both run.
+    /// The agents of a commit quorum run: of the primary and two followers, or of both members of two.
     Protected,
-    /// A member is unavailable. The match sends no output until it has a new backup.
+    /// Too few members are available. The match sends no output until a takeover or a repair completes.
     Recovering,
     /// The arbiter has lost data, and no primary has confirmed the record since. The match may play, but
     /// cannot fail over.
     Unverified,
     /// The program has ended.
     Ended,
-    /// Both members are gone.
+    /// The primary is gone, and too few members remain for a takeover.
     Lost,
 }
 
@@ -51,22 +54,28 @@ pub struct MatchInfo {
     pub name: String,
     /// The condition of the match.
     pub state: MatchState,
-    /// The number of the configuration. Each failover or migration increases it.
+    /// The number of the configuration. Each change of the primary increases it.
     pub epoch: u64,
     /// The host of the primary, or null if that replica no longer runs.
     pub primary: Option<String>,
-    /// The host of the backup, or null if that replica no longer runs.
+    /// The host of the first follower, or null if none runs.
     pub backup: Option<String>,
-    /// The host of the staged spare, or null if there is none on a running host.
+    /// The host of the second follower or of the staged pages, or null if there is none on a running host.
     pub spare: Option<String>,
-    /// The hosts of all running copies: `primary`, `backup`, `spare` and the second spare, without
-    /// those that are null. An agent of release 0.2.0 or earlier returns none.
+    /// The hosts of all running members, the primary first. An agent of release 0.2.0 or earlier returns none.
     #[serde(default)]
     pub members: Vec<String>,
-    /// The number of backups that were replaced because their output differed.
+    /// The number of members that the match aims for. An agent of release 0.2.0 or earlier returns 0.
+    #[serde(default)]
+    pub copy_count: u8,
+    /// The number of processes that were replaced because their output or memory differed.
     pub drift_count: u32,
-    /// The number of backups that were replaced because a thread was preempted.
+    /// The number of processes that were replaced because a thread was preempted.
     pub preemption_count: u32,
+    /// The number of drifts after which no two members agreed. Unless it is 0, the state and the results
+    /// of the match may be those of a damaged replica.
+    #[serde(default)]
+    pub undecided_count: u32,
     /// The identifier of the match, which is never reused.
     pub id: String,
     /// The virtual ports, as objects with `transport` (`udp` or `tcp`) and `number`.
@@ -85,6 +94,60 @@ pub struct MatchInfo {
     /// How the program ended: `{"exited": CODE}`, `{"signaled": SIGNAL}` or `{"aborted": REASON}`.
     #[schema(value_type = Option<Object>)]
     pub exit_status: Option<ExitStatus>,
+    /// Whether the match has ended, and too few disks have synced its results so far.
+    #[serde(default)]
+    pub has_unsaved_results: bool,
+    /// Whether the final files come from one member, and no second has confirmed them.
+    #[serde(default)]
+    pub has_unverified_files: bool,
+    /// The pool that has started the match.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
+    /// The use of a match that is from a pool, or whose program reports it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phase: Option<Phase>,
+    /// When the match was allocated. It is absent if the arbiter may have lost the allocation.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub allocated_at: Option<SystemTime>,
+    /// The annotations of its allocation and of its program.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub annotations: BTreeMap<String, String>,
+}
+
+/// Why a running match has fewer members than its `copy_count`.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ShortageCause {
+    /// An agent of the previous release is up, and could not list a match with more than two members.
+    PreviousRelease,
+    /// Each other host is down, draining, unusable, full, or of another compatibility class.
+    NoHost,
+    /// A host is available. The copy is in progress, or waits for that host to have room for it.
+    Pending,
+}
+
+impl ShortageCause {
+    /// Returns the cause as a clause.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::PreviousRelease => "an agent of the previous release is up",
+            Self::NoHost => "no further host can take a copy",
+            Self::Pending => "a copy is in progress, or waits for a host with room",
+        }
+    }
 }
 
 /// One change of the members of a match. Each duration but the freeze is counted from the last
@@ -92,7 +155,7 @@ pub struct MatchInfo {
 /// replaced before it could report the change, the durations and `seeded_bytes` are 0.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Failover {
-    /// The epoch that began.
+    /// The epoch after the change. The replacement of a follower keeps the epoch.
     pub epoch: u64,
     /// `start`, `primary_lost`, `backup_lost`, `drift`, `preemption` or `migration`.
     #[schema(value_type = String)]
@@ -121,6 +184,44 @@ pub struct Failover {
     pub seeded_bytes: u64,
     /// The first step whose outputs differed, if the cause is drift.
     pub drift_step: Option<u64>,
+}
+
+/// A process that a signal with a core dump has ended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CrashDetails {
+    /// The number of the signal.
+    pub signal: u8,
+    /// The process, by its id within the match.
+    pub process_id: u32,
+    /// The thread that received the signal.
+    pub thread_id: u32,
+    /// The name of that thread.
+    pub thread_name: String,
+    /// The instruction pointer of that thread, in hexadecimal.
+    pub instruction_address: String,
+    /// The address that a faulting instruction has accessed, in hexadecimal.
+    pub fault_address: Option<String>,
+    /// Whether `understudy.core` among the files of the match is `complete`, `partial` or `absent`.
+    #[schema(value_type = String)]
+    pub core_file: CoreFile,
+    /// All of this as a sentence.
+    pub description: String,
+}
+
+impl From<&Crash> for CrashDetails {
+    fn from(crash: &Crash) -> Self {
+        let format_address = |address| format!("{address:#x}");
+        Self {
+            signal: crash.signal,
+            process_id: crash.process_id,
+            thread_id: crash.thread_id,
+            thread_name: crash.thread_name.clone(),
+            instruction_address: format_address(crash.instruction_address),
+            fault_address: crash.fault_address.map(format_address),
+            core_file: crash.core_file,
+            description: crash.to_string(),
+        }
+    }
 }
 
 /// A few seconds in which a match did not keep up with real time.
@@ -171,6 +272,9 @@ pub struct MatchDetails {
     #[serde(default, with = "humantime_serde")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub changed_at: Option<SystemTime>,
+    /// Present while the match runs with fewer members than its `copy_count`.
+    #[serde(default)]
+    pub shortage_cause: Option<ShortageCause>,
     /// The memory that is reserved on each host of the match.
     pub memory_request_bytes: u64,
     /// Whether the match has a recording.
@@ -192,6 +296,15 @@ pub struct MatchDetails {
     /// The latest period in which the match did not keep up with real time.
     #[serde(default)]
     pub overload: Option<Overload>,
+    /// The counters of the program.
+    #[serde(default)]
+    pub counters: BTreeMap<String, Counter>,
+    /// The lists of the program.
+    #[serde(default)]
+    pub lists: BTreeMap<String, ValueList>,
+    /// The latest crash of a process of an ended match.
+    #[serde(default)]
+    pub crash: Option<CrashDetails>,
     /// The latest changes of members, oldest first.
     pub history: Vec<Failover>,
 }
@@ -203,10 +316,14 @@ pub struct MatchDetails {
 pub struct ListMatchesQuery {
     /// Selects the matches in this state.
     pub state: Option<MatchState>,
-    /// Selects the matches that have their primary, backup or spare on this host.
+    /// Selects the matches that have a member or staged pages on this host.
     pub host: Option<String>,
     /// Selects the matches that have all of these comma-separated `KEY=VALUE` labels.
     pub labels: Option<String>,
+    /// Selects the matches that this pool has started.
+    pub pool: Option<String>,
+    /// Selects the matches in this phase.
+    pub phase: Option<Phase>,
     /// Starts after this name: the `next_start_after` of the preceding page.
     pub start_after: Option<String>,
     /// The number of matches to examine, from 1 to 32,768. The default is 32,768, or all in a stream.
@@ -302,7 +419,7 @@ pub struct MigrateRequest {
     /// The host that the member leaves. Without a member there, the request succeeds only if a recent
     /// migration has moved one away.
     pub from_host: String,
-    /// The host of the new replica. By default the cluster chooses.
+    /// The host that takes the position of that member. By default the cluster chooses.
     pub to_host: Option<String>,
 }
 

@@ -1,19 +1,37 @@
 //! The request and response bodies of the operator API.
 
+mod access;
 mod error;
+mod events;
 mod hosts;
+mod images;
+mod lifecycle;
 mod matches;
 mod overview;
+mod pools;
+mod relays;
 mod start;
 
+pub use access::{CreateTokenRequest, SCOPED_TOKEN_PREFIX, TokenInfo, TokenScope};
 pub use error::{ApiError, ErrorCode};
+pub use events::{Event, EventKind, EventPage, EventsQuery, LATEST_CURSOR};
 pub use hosts::{HostCpu, HostInfo, HostState, ReplicaInfo};
+pub use images::{IMAGE_DIGEST_LABEL, ImagePull, PullImageRequest};
+pub use lifecycle::{Counter, POOL_LABEL, Phase, ValueList, validate_metadata};
 pub use matches::{
     Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
-    MatchPage, MatchQuery, MatchState, MigrateRequest, Overload, SignalRequest, StopRequest,
-    TokenList,
+    MatchPage, MatchQuery, MatchState, MigrateRequest, Overload, ShortageCause, SignalRequest,
+    StopRequest, TokenList,
 };
 pub use overview::{FailedHost, Overview, RecentFailover, RecentMatch};
+pub use pools::{
+    AllocateRequest, Allocation, CreatePoolRequest, MAX_WARM_COUNT, PoolFailure, PoolInfo,
+    PoolQuery, UpdatePoolRequest, validate_pool_name,
+};
+pub use relays::{
+    CreateRouteRequest, CreatedRoute, RelayGroupKey, RelayRoute, RelayTable, RelayTableQuery,
+    RouteInfo,
+};
 pub use start::{NameGeneration, StartMatchRequest};
 
 /// The response header of a log request that is `true` if no output follows the returned bytes.
@@ -32,7 +50,7 @@ pub const PAGE_ENCODING: &str = "zstd";
 pub const FORWARDED_HEADER: &str = "understudy-forwarded";
 /// The value of [`FORWARDED_HEADER`] from an agent that asks further hosts for a gap in the output.
 pub const FORWARDED_SEARCH_VALUE: &str = "search";
-/// The request header whose value is the same in all retries of one signal.
+/// The request header whose value is the same in all retries of one signal or allocation.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The largest length of the name of a match, host, rack or label.
 pub const MAX_NAME_LENGTH: usize = 63;

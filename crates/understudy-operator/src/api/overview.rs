@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Failover, HostInfo, MatchState};
+use super::{Event, Failover, HostInfo, MatchState, PoolInfo, TokenInfo};
 
 /// A failover and the match that it happened to.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -18,7 +18,7 @@ pub struct RecentFailover {
     pub failover: Failover,
 }
 
-/// A match that is not protected.
+/// A match that is not protected, or lacks a member.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecentMatch {
     /// The name of the match.
@@ -30,6 +30,9 @@ pub struct RecentMatch {
     pub changed_at: Option<SystemTime>,
     /// How it ended, or what has become of the hosts of its members.
     pub reason: String,
+    /// The hosts of the members that its record names, the primary first.
+    #[serde(default)]
+    pub members: Vec<String>,
 }
 
 /// A host whose members were replaced after a failure, according to the latest reports of each match,
@@ -61,8 +64,23 @@ pub struct Overview {
     pub match_counts: BTreeMap<MatchState, u64>,
     /// Up to 50 matches in each state but `protected`.
     pub recent_matches: BTreeMap<MatchState, Vec<RecentMatch>>,
+    /// The number of protected matches that have fewer members than their `copy_count`.
+    #[serde(default)]
+    pub underreplicated_count: u64,
+    /// The first 50 of those matches by name.
+    #[serde(default)]
+    pub underreplicated_matches: Vec<RecentMatch>,
     /// Up to 50 failovers, and up to 50 migrations.
     pub recent_failovers: Vec<RecentFailover>,
     /// Up to 50 hosts.
     pub failed_hosts: Vec<FailedHost>,
+    /// All pools without their templates, sorted by name.
+    #[serde(default)]
+    pub pools: Vec<PoolInfo>,
+    /// Up to 50 events.
+    #[serde(default)]
+    pub recent_events: Vec<Event>,
+    /// The scoped tokens that have not expired, sorted by name.
+    #[serde(default)]
+    pub tokens: Vec<TokenInfo>,
 }

@@ -1,8 +1,12 @@
 //! The client of the operator API.
 
+mod access;
 mod downloads;
 mod failover;
+mod images;
 mod listing;
+mod pools;
+mod relays;
 pub mod transport;
 
 use std::io;

@@ -102,6 +102,11 @@ impl<'a> TreeIndex<'a> {
         parent.get_child_range().map_while(move |index| self.get_entry(index))
     }
 
+    /// Returns all entries, up to the first malformed one.
+    pub fn iterate_entries(self) -> impl Iterator<Item = IndexEntry<'a>> {
+        (0..self.read_integer(0).unwrap_or(0)).map_while(move |index| self.get_entry(index))
+    }
+
     /// Returns the packs, or `None` if the index is malformed.
     pub fn list_packs(self) -> Option<Vec<PackIdentity>> {
         decode_value(self.get_encoding(self.read_integer(0)?)?).ok()

@@ -5,6 +5,8 @@
 
 pub mod index;
 pub mod pack;
+pub mod resolve;
+pub mod store;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -66,6 +68,9 @@ pub enum FileResult {
 
 /// The path in the reference of a [`PathSource::LazyTree`]. The path of all other content is absolute or empty.
 pub const LAZY_TREE_PATH: &[u8] = b"lazy tree";
+
+/// Like [`LAZY_TREE_PATH`], for the tree of a container image.
+pub const IMAGE_TREE_PATH: &[u8] = b"image tree";
 
 impl FileResult {
     /// Returns the content that a host must hold before it runs a record with this result.
@@ -166,6 +171,18 @@ pub struct InodeMetadata {
     pub hard_links: Option<HardLinks>,
     /// Whether the metadata is unknown. Looking the file up gives `ESTALE`.
     pub is_stale: bool,
+    /// Present for the files of an image. `EncodedKind` stores it.
+    #[serde(skip)]
+    pub owner: Option<Owner>,
+}
+
+/// The owner of a file. The default is root.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// The user id.
+    pub user_id: u32,
+    /// The group id.
+    pub group_id: u32,
 }
 
 /// What the names of one regular file have in common.
@@ -177,13 +194,14 @@ pub struct HardLinks {
     pub count: u32,
 }
 
-/// The encoding of [`FileKind`], with a further variant that adds [`InodeMetadata`].
+/// The encoding of [`FileKind`], with further variants that add [`InodeMetadata`].
 #[derive(Serialize, Deserialize)]
 enum EncodedKind {
     Regular,
     Directory,
     Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
     WithInode(FileKind, InodeMetadata),
+    WithOwner(FileKind, InodeMetadata, Owner),
 }
 
 /// The encoding of [`FileMetadata`]. Recordings fix its fields, but integers have a variable length, so
@@ -202,6 +220,7 @@ impl From<FileMetadata> for EncodedMetadata {
         let FileMetadata { kind, permissions, size, modified_seconds, modified_nanoseconds, inode } =
             metadata;
         let kind = match kind {
+            _ if let Some(owner) = inode.owner => EncodedKind::WithOwner(kind, inode, owner),
             _ if inode != InodeMetadata::default() => EncodedKind::WithInode(kind, inode),
             FileKind::Regular => EncodedKind::Regular,
             FileKind::Directory => EncodedKind::Directory,
@@ -224,6 +243,9 @@ impl From<EncodedMetadata> for FileMetadata {
             EncodedKind::Directory => (FileKind::Directory, InodeMetadata::default()),
             EncodedKind::Symlink(target) => (FileKind::Symlink(target), InodeMetadata::default()),
             EncodedKind::WithInode(kind, inode) => (kind, inode),
+            EncodedKind::WithOwner(kind, inode, owner) => {
+                (kind, InodeMetadata { owner: Some(owner), ..inode })
+            }
         };
         Self { kind, permissions, size, modified_seconds, modified_nanoseconds, inode }
     }
@@ -254,7 +276,12 @@ pub struct ContentReference {
 impl ContentReference {
     /// Returns whether this is the [`index`] of a [`PathSource::LazyTree`].
     pub fn is_lazy_tree(&self) -> bool {
-        self.path == LAZY_TREE_PATH
+        self.path == LAZY_TREE_PATH || self.is_image_tree()
+    }
+
+    /// Returns whether this is the lazy tree of a container image.
+    pub fn is_image_tree(&self) -> bool {
+        self.path == IMAGE_TREE_PATH
     }
 
     /// Returns whether this is the [`index`] of the directory at `path`, which then ends with a slash.
@@ -283,6 +310,8 @@ mod tests {
         assert_eq!(decode_value(&released_encoding), Ok(expected.clone()));
         expected.modified_nanoseconds = 999_999_999;
         expected.inode.change_delay_nanoseconds = -3;
+        assert_eq!(decode_value(&encode_value(&expected)), Ok(expected.clone()));
+        expected.inode.owner = Some(Owner { user_id: 7, group_id: 8 });
         assert_eq!(decode_value(&encode_value(&expected)), Ok(expected));
     }
 }

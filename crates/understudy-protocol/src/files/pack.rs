@@ -5,6 +5,7 @@
 //! be mapped like a file.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 
 use crate::ids::ContentHash;
 
@@ -45,6 +46,14 @@ pub fn find_member_offset(table: &[u8], hash: &ContentHash) -> Option<u64> {
     let (rows, _) = table.get(HEADER_BYTES..)?.as_chunks::<ROW_BYTES>();
     let index = rows.binary_search_by(|row| row[..HASH_BYTES].iter().cmp(&hash.0)).ok()?;
     rows[index].last_chunk().copied().map(u64::from_le_bytes)
+}
+
+/// Like [`find_member_offset`], for a reader at the start of a pack.
+pub fn read_member_offset(mut pack: impl Read, hash: &ContentHash) -> io::Result<u64> {
+    let (mut header, mut table) = ([0; HEADER_BYTES], Vec::new());
+    pack.read_exact(&mut header)?;
+    header.chain(pack).take(get_table_length(header) as u64).read_to_end(&mut table)?;
+    Ok(find_member_offset(&table, hash).ok_or(io::ErrorKind::NotFound)?)
 }
 
 #[cfg(test)]

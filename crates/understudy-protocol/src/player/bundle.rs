@@ -59,7 +59,7 @@ pub fn split_datagram(datagram: &mut [u8]) -> impl Iterator<Item = &mut [u8]> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct BundleKey {
     /// Present in the packets of clients.
-    match_id: Option<[u8; 8]>,
+    match_id: Option<u64>,
     path: UdpPath,
 }
 
@@ -134,7 +134,8 @@ impl<S: PacketSink> Bundler<S> {
         }
         let packet_type = packet.first().copied().and_then(PacketType::from_byte);
         let match_id = (packet_type.filter(|packet_type| packet_type.is_from_client()))
-            .and_then(|_| packet[MATCH_ID_OFFSET..].first_chunk().copied());
+            .and_then(|_| packet[MATCH_ID_OFFSET..].first_chunk().copied())
+            .map(u64::from_be_bytes);
         self.packets.push(QueuedPacket {
             key: BundleKey { match_id, path },
             range: self.bytes.len()..self.bytes.len() + packet.len(),
@@ -146,7 +147,10 @@ impl<S: PacketSink> Bundler<S> {
 
     /// Passes all queued packets to the sink.
     pub fn flush_bundles(&mut self) {
-        self.packets.sort_unstable_by_key(|packet| (packet.key, packet.range.start));
+        self.packets.sort_unstable_by(|first, second| match first.key == second.key {
+            true => first.range.start.cmp(&second.range.start),
+            false => first.key.cmp(&second.key),
+        });
         for mut packets in self.packets.chunk_by(|first, second| first.key == second.key) {
             let is_single = packets.len() == 1;
             while let Some(first_packet) = packets.first() {
@@ -179,7 +183,8 @@ fn send_run(
     let key = packets[0].key;
     let mut bundle = [0; BASE_PACKET_BYTES];
     bundle[0] = key.match_id.map_or(SERVER_BUNDLE_TYPE, |_| CLIENT_BUNDLE_TYPE);
-    bundle[MATCH_ID_OFFSET..CLIENT_HEADER_BYTES].copy_from_slice(&key.match_id.unwrap_or_default());
+    bundle[MATCH_ID_OFFSET..CLIENT_HEADER_BYTES]
+        .copy_from_slice(&key.match_id.unwrap_or_default().to_be_bytes());
     while !packets.is_empty() {
         let (packet_count, _) = measure_bundle(packets);
         let mut length = key.get_header_bytes();

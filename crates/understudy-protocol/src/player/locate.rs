@@ -32,7 +32,7 @@ pub enum LocateAnswer {
     Route(Route),
     /// The program ended.
     Ended(ExitStatus),
-    /// Both replicas are gone.
+    /// No replica can continue the match.
     Lost,
     /// The agent cannot reach the arbiter, so a match that needs a repair is paused.
     ArbiterUnavailable,
@@ -106,10 +106,19 @@ pub fn decode_locate_request(cluster_key: &ClusterKey, packet: &[u8]) -> Option<
 
 /// Returns the packet that gives `answer` to `request`.
 pub fn encode_locate_reply(request: &LocateRequest, answer: &LocateAnswer) -> Vec<u8> {
+    encode_locate_answer(&request.secret, request.session_id, answer)
+}
+
+/// Returns the packet that gives `answer` to the session `session_id`, whose token has `secret`.
+pub fn encode_locate_answer(
+    secret: &TokenSecret,
+    session_id: SessionId,
+    answer: &LocateAnswer,
+) -> Vec<u8> {
     let mut packet = vec![0; LOCATE_REQUEST_BYTES];
     let mut writer = Writer::new(&mut packet);
     writer.write_byte(PacketType::LocateReply as u8);
-    writer.write_integer(request.session_id.0, 8);
+    writer.write_integer(session_id.0, 8);
     match answer {
         LocateAnswer::Route(route) => {
             writer.write_byte(0);
@@ -122,7 +131,7 @@ pub fn encode_locate_reply(request: &LocateRequest, answer: &LocateAnswer) -> Ve
         LocateAnswer::Lost => writer.write_byte(2),
         LocateAnswer::ArbiterUnavailable => writer.write_byte(3),
     }
-    let length = append_tag(&request.secret, writer);
+    let length = append_tag(secret, writer);
     packet.truncate(length);
     packet
 }

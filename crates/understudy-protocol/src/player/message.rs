@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::packet::{PacketBuilder, TAG_BYTES};
+use super::source::SourceId;
 use super::wire::{Reader, Writer, get_varint_length};
 use super::{CloseReason, Route};
 use crate::program::{Port, Transport};
@@ -245,6 +246,8 @@ pub enum JoinRequest {
         port: Port,
         /// The cookie of the latest challenge, or zeros.
         cookie: JoinCookie,
+        /// The client of a relay. Only a UDP session has one.
+        source_id: Option<SourceId>,
     },
     /// Asks whether an accepted session has ended. It never creates one.
     Query,
@@ -261,7 +264,10 @@ impl JoinRequest {
             _ => return None,
         };
         let port = Port { transport, number: u16::from_be_bytes(reader.read_array()?) };
-        Some(Self::Create { port, cookie: JoinCookie::read_fields(&mut reader)? })
+        let cookie = JoinCookie::read_fields(&mut reader)?;
+        let source_id =
+            reader.read_array().filter(|id| *id != [0; 16] && transport == Transport::Udp);
+        Some(Self::Create { port, cookie, source_id: source_id.map(SourceId) })
     }
 }
 
@@ -363,13 +369,14 @@ impl PacketBuilder<'_> {
     pub fn write_join_request(&mut self, request: &JoinRequest) {
         match request {
             JoinRequest::Query => self.writer.write_byte(0),
-            JoinRequest::Create { port, cookie } => {
+            JoinRequest::Create { port, cookie, source_id } => {
                 self.writer.write_byte(match port.transport {
                     Transport::Udp => 1,
                     Transport::Tcp => 2,
                 });
                 self.writer.write_bytes(&port.number.to_be_bytes());
                 cookie.write_fields(&mut self.writer);
+                self.writer.write_bytes(&source_id.map_or([0; 16], |id| id.0));
             }
         }
         self.writer.pad_to(JOIN_PACKET_BYTES - TAG_BYTES);

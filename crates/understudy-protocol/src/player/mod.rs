@@ -9,7 +9,9 @@ pub mod bundle;
 pub mod locate;
 pub mod message;
 pub mod packet;
+pub mod source;
 pub mod stream;
+pub mod tunnel;
 mod wire;
 
 use std::fmt;
@@ -83,6 +85,8 @@ pub enum CloseReason {
     MatchFull,
     /// The match has no such port.
     UnknownPort,
+    /// A later session has the same [`source::SourceId`].
+    Replaced,
 }
 
 impl fmt::Display for CloseReason {
@@ -102,6 +106,7 @@ impl fmt::Display for CloseReason {
             Self::SessionLimit => "the player has reached the session limit of its connect token",
             Self::MatchFull => "the match has reached its session limit",
             Self::UnknownPort => "the match does not have the requested port",
+            Self::Replaced => "another relay has opened a session for the same client",
         })
     }
 }

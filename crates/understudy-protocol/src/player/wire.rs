@@ -71,7 +71,7 @@ impl<'a> Reader<'a> {
         })
     }
 
-    fn read_optional_address(&mut self) -> Option<Option<SocketAddr>> {
+    pub(super) fn read_optional_address(&mut self) -> Option<Option<SocketAddr>> {
         let ip = match self.read_byte()? {
             0 => return Some(None),
             4 => IpAddr::from(self.read_array::<4>()?),
@@ -113,6 +113,7 @@ impl<'a> Reader<'a> {
             9 => CloseReason::SessionLimit,
             10 => CloseReason::MatchFull,
             11 => CloseReason::UnknownPort,
+            12 => CloseReason::Replaced,
             _ => return None,
         })
     }
@@ -179,7 +180,7 @@ impl<'a> Writer<'a> {
         self.write_bytes(&text.as_bytes()[..length]);
     }
 
-    fn write_optional_address(&mut self, address: Option<SocketAddr>) {
+    pub(super) fn write_optional_address(&mut self, address: Option<SocketAddr>) {
         let Some(address) = address else { return self.write_byte(0) };
         match address.ip() {
             IpAddr::V4(ip) => {
@@ -226,6 +227,7 @@ impl<'a> Writer<'a> {
             CloseReason::SessionLimit => 9,
             CloseReason::MatchFull => 10,
             CloseReason::UnknownPort => 11,
+            CloseReason::Replaced => 12,
         });
         if let CloseReason::MatchEnded(status) = reason {
             self.write_exit_status(status);

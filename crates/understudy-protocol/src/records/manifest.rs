@@ -20,4 +20,7 @@ pub struct ResultManifest {
     pub hashes: [Option<String>; 2],
     /// The tar archive of the written files, or the reason why there is none.
     pub files: Result<ResultDigest, String>,
+    /// Whether fewer than two members are known to have exported that archive.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unverified_files: bool,
 }

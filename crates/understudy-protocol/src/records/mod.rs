@@ -1,24 +1,27 @@
 //! The values that the arbiter stores, as versioned JSON.
 
 mod cpu_load;
+mod host;
 mod location;
 mod manifest;
 mod positional;
 mod restoration;
+mod status;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 pub use self::cpu_load::{CpuLoad, MILLICORES_PER_CORE, convert_to_cores};
+pub use self::host::{HostIdentity, HostLiveness, HostLoad, HostRecord};
 pub use self::location::{Rack, Separation};
 pub use self::manifest::{ResultDigest, ResultManifest};
 use self::positional::Positional;
+pub use self::status::{MatchStatus, ReconfigurationReport};
+use crate::crash::Crash;
 use crate::destination::Destination;
-use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
-use crate::overload::OverloadReport;
+use crate::ids::{Epoch, MatchId, OutputDigest, ReplicaId, Revision, SignalId, Step};
 use crate::program::{ExitStatus, Port};
 use crate::time::WallTime;
 
@@ -96,98 +99,6 @@ pub trait StoredRecord: Serialize + DeserializeOwned {
     }
 }
 
-/// The identity and addresses of one run of an agent.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HostIdentity {
-    /// The run of the agent.
-    pub agent: AgentId,
-    /// The name of the host.
-    pub name: String,
-    /// The rack of the host.
-    pub rack: String,
-    /// The UDP and TCP address for other agents.
-    pub peer_address: SocketAddr,
-    /// The UDP address for players.
-    pub player_address: SocketAddr,
-    /// The zone that contains the rack, if one is declared.
-    #[serde(default)]
-    pub zone: Option<String>,
-}
-
-impl HostIdentity {
-    /// Returns whether only agents on the same machine can reach this one.
-    pub fn is_on_loopback(&self) -> bool {
-        self.peer_address.ip().is_loopback()
-    }
-}
-
-/// The registration of a host. It is written when the agent starts and when its cordon, drain
-/// or fault changes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HostRecord {
-    /// The latest run of the agent.
-    pub identity: HostIdentity,
-    /// The TCP address of the operator API.
-    pub api_address: SocketAddr,
-    /// Hosts are paired only if this is equal. It covers the peer protocol version, the snapshot
-    /// format and the CPU fingerprint.
-    pub compatibility_class: String,
-    /// The largest number of primaries and backups together.
-    pub replica_capacity: u32,
-    /// The memory that replicas and spares may use.
-    pub memory_capacity_bytes: u64,
-    /// Whether the host refuses new matches. It takes replicas of others only as a last resort.
-    pub is_cordoned: bool,
-    /// Whether the host is also being emptied, or has been. It takes only a repair that no other can.
-    #[serde(default)]
-    pub is_draining: bool,
-    /// Why the host cannot run matches at present.
-    #[serde(default)]
-    pub fault: Option<String>,
-    /// How long the host keeps the results of an ended match. It is 0 if the agent does not publish that.
-    #[serde(default)]
-    pub retention_seconds: u64,
-}
-
-impl StoredRecord for HostRecord {
-    const KEY_PREFIX: &'static str = "hosts/";
-}
-
-/// The current use of a host.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HostLoad {
-    /// The number of primaries.
-    pub primary_count: u32,
-    /// The number of backups, including replicas that are being seeded.
-    pub backup_count: u32,
-    /// The number of spares.
-    pub spare_count: u32,
-    /// The memory that the replicas and spares have reserved.
-    pub memory_bytes: u64,
-    /// The CPU that they use.
-    #[serde(default)]
-    pub cpu: CpuLoad,
-    /// The number of transfers of pages that the host is receiving.
-    #[serde(default)]
-    pub incoming_transfer_count: u32,
-    /// The part of `memory_bytes` that spares have reserved. The host frees it for a repair.
-    #[serde(default)]
-    pub spare_memory_bytes: u64,
-}
-
-/// Evidence that an agent runs. It expires unless the agent renews it, and no takeover depends on it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HostLiveness {
-    /// The run of the agent.
-    pub agent: AgentId,
-    /// The load at the latest renewal.
-    pub load: HostLoad,
-}
-
-impl StoredRecord for HostLiveness {
-    const KEY_PREFIX: &'static str = "liveness/";
-}
-
 /// A replica and the host that it runs on.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
@@ -224,6 +135,16 @@ pub struct MatchDescriptor {
     /// The destinations to which the program may connect.
     #[serde(default)]
     pub destinations: Vec<Destination>,
+    /// The number of members that the match aims for, unless it is the default.
+    #[serde(default)]
+    pub copy_count: Option<u8>,
+}
+
+impl MatchDescriptor {
+    /// Returns the number of members that the match aims for, from 2 to [`MAX_MEMBER_COUNT`].
+    pub fn get_copy_count(&self) -> usize {
+        self.copy_count.map_or(MAX_MEMBER_COUNT, usize::from).clamp(2, MAX_MEMBER_COUNT)
+    }
 }
 
 /// Why a match is over.
@@ -256,10 +177,13 @@ pub struct MatchEnd {
     /// The hosts other than those of the members that have received the results.
     #[serde(default)]
     pub copy_hosts: Vec<String>,
-    /// The only member whose files are those of the end. It is set if the match was aborted in a freeze,
-    /// when the members can be at different steps.
+    /// The member whose step is that of the end. It is set if the match was aborted in a freeze, when the
+    /// members can be at different steps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub final_replica: Option<ReplicaId>,
+    /// That step and its output digest, if they are known. Each member that reproduces them exports its files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub final_state: Option<(Step, OutputDigest)>,
     /// The final value of [`MatchStatus::has_listened`]. The status may be written later, or never.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_listened: bool,
@@ -272,6 +196,9 @@ pub struct MatchEnd {
     /// The results, once they are saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Box<ResultManifest>>,
+    /// The latest crash of a process of the match.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crash: Option<Box<Crash>>,
 }
 
 impl MatchEnd {
@@ -285,10 +212,12 @@ impl MatchEnd {
             latest_signal: None,
             copy_hosts: Vec::new(),
             final_replica: None,
+            final_state: None,
             has_listened: false,
             retention_seconds: None,
             drained_hosts: Vec::new(),
             manifest: None,
+            crash: None,
         }
     }
 }
@@ -341,6 +270,9 @@ pub struct MatchRecord {
     /// The match may then have other members, or be over. No claim replaces such a record.
     #[serde(default)]
     pub is_unverified: bool,
+    /// If a replica has offered this unverified record: the revision that it knew. Otherwise 0.
+    #[serde(default)]
+    pub offered_revision: Revision,
 }
 
 fn deserialize_further_followers<'de, D: serde::Deserializer<'de>>(
@@ -395,8 +327,9 @@ impl MatchRecord {
     /// Returns whether the files of `replica` are those of the recorded end.
     pub fn has_final_files(&self, replica: ReplicaId) -> bool {
         let end = self.end.as_ref().filter(|end| end.outcome != MatchOutcome::Lost);
-        end.is_some_and(|end| end.final_replica.is_none_or(|it| it == replica))
-            && self.list_members().any(|member| member.replica == replica)
+        end.is_some_and(|end| {
+            end.final_state.is_some() || end.final_replica.is_none_or(|it| it == replica)
+        }) && self.list_members().any(|member| member.replica == replica)
     }
 
     /// Returns whether this record is `claim`, apart from what has been recorded about its results since.
@@ -409,7 +342,8 @@ impl MatchRecord {
             ..end
         });
         let mut record = Self { end, ..self.clone() };
-        // An agent of release 0.2.0 drops the zones when it adds itself to those hosts.
+        // An agent of release 0.2.0 drops these fields when it adds itself to those hosts.
+        record.descriptor.copy_count = claim.descriptor.copy_count;
         record.primary.host.zone.clone_from(&claim.primary.host.zone);
         record.backup.host.zone.clone_from(&claim.backup.host.zone);
         record == *claim
@@ -431,115 +365,5 @@ impl StoredRecord for MatchRecord {
 
     fn encode_record(&self) -> Vec<u8> {
         encode_envelope(self.get_format_version(), Positional(self))
-    }
-}
-
-/// One completed reconfiguration. Durations are microseconds since the last message from the lost
-/// member, or since the request if no member was lost.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReconfigurationReport {
-    /// The epoch that was claimed.
-    pub epoch: Epoch,
-    /// Why the members changed.
-    pub cause: ReconfigurationCause,
-    /// The host of the new primary.
-    pub primary_host: String,
-    /// The host of the new backup.
-    pub backup_host: String,
-    /// When output resumed.
-    pub completed_at: WallTime,
-    /// The time until the reconfiguration was decided.
-    pub detected_microseconds: u64,
-    /// The time until the new backup confirmed the sealed state.
-    pub seeded_microseconds: u64,
-    /// The time until the claim was known to have won.
-    pub claimed_microseconds: u64,
-    /// The time until output resumed.
-    pub resumed_microseconds: u64,
-    /// The time during which the primary could release no output.
-    pub freeze_microseconds: u64,
-    /// The snapshot bytes that were sent to the new backup.
-    pub seeded_bytes: u64,
-    /// The first step whose outputs differed, if the cause is drift.
-    pub drift_step: Option<u64>,
-    /// The host of the member that failed or left.
-    #[serde(default)]
-    pub replaced_host: Option<String>,
-}
-
-impl ReconfigurationReport {
-    /// Creates a report without measurements, for an epoch whose primary has left none.
-    pub fn from_record(record: &MatchRecord, completed_at: WallTime) -> Self {
-        Self {
-            epoch: record.epoch,
-            cause: record.cause,
-            primary_host: record.primary.host.name.clone(),
-            backup_host: record.backup.host.name.clone(),
-            completed_at,
-            detected_microseconds: 0,
-            seeded_microseconds: 0,
-            claimed_microseconds: 0,
-            resumed_microseconds: 0,
-            freeze_microseconds: 0,
-            seeded_bytes: 0,
-            drift_step: None,
-            replaced_host: None,
-        }
-    }
-
-    /// Returns whether the primary of the epoch made this report.
-    pub fn has_measurements(&self) -> bool {
-        self.resumed_microseconds > 0
-    }
-}
-
-/// Advisory facts about a match, which its primary overwrites. No takeover depends on them.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MatchStatus {
-    /// The match. The status is obsolete if this or `epoch` differs from the [`MatchRecord`].
-    pub id: MatchId,
-    /// The epoch of the writer.
-    pub epoch: Epoch,
-    /// The host of the staged spare.
-    pub spare_host: Option<String>,
-    /// The first step at which the memory digests of the members differed in this epoch.
-    pub memory_drift_step: Option<u64>,
-    /// The unsupported syscalls and features that the program has used.
-    pub unsupported_features: Vec<String>,
-    /// The latest reconfigurations, oldest first.
-    pub history: Vec<ReconfigurationReport>,
-    /// Whether a match with destinations has listened on all its ports. Any other match has a record
-    /// only once it has.
-    #[serde(default)]
-    pub has_listened: bool,
-    /// The destinations to which traffic has failed, each with the cause.
-    #[serde(default)]
-    pub connection_failures: Vec<String>,
-    /// The undeclared ports on which the program has waited for traffic from outside.
-    #[serde(default)]
-    pub unreachable_ports: Vec<Port>,
-    /// The latest period in which the match did not keep up with real time.
-    #[serde(default)]
-    pub overload: Option<OverloadReport>,
-    /// The host of the second spare.
-    #[serde(default)]
-    pub second_spare_host: Option<String>,
-    /// The latest hosts that have had a spare, and so may store output, newest first.
-    #[serde(default)]
-    pub former_spare_hosts: Vec<String>,
-}
-
-impl MatchStatus {
-    /// Returns the hosts of the current spares.
-    pub fn list_spare_hosts(&self) -> impl Iterator<Item = &String> {
-        self.spare_host.iter().chain(&self.second_spare_host)
-    }
-}
-
-impl StoredRecord for MatchStatus {
-    const KEY_PREFIX: &'static str = "status/";
-
-    fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(RECORD_FORMAT_VERSION, Positional(self))
     }
 }

@@ -72,6 +72,7 @@ impl Serialize for Positional<'_, MatchRecord> {
             further_followers,
             undecided_count,
             is_unverified,
+            offered_revision,
         } = self.0;
         let is_extended = self.0.get_format_version() != RECORD_FORMAT_VERSION;
         let mut array = serializer.serialize_seq(None)?;
@@ -95,6 +96,7 @@ impl Serialize for Positional<'_, MatchRecord> {
         }
         if *is_unverified {
             array.serialize_element(is_unverified)?;
+            array.serialize_element(offered_revision)?;
         }
         array.end()
     }
@@ -103,14 +105,14 @@ impl Serialize for Positional<'_, MatchRecord> {
 define_field_order!(
     MatchStatus: id, epoch, spare_host, memory_drift_step, unsupported_features,
     history as Positional; added: has_listened, connection_failures, unreachable_ports, overload,
-    second_spare_host, former_spare_hosts
+    second_spare_host
 );
 define_field_order!(Port: transport, number);
 define_field_order!(HostIdentity: agent, name, rack, peer_address, player_address; added: zone);
 define_field_order!(Member: replica, host as Positional);
 define_field_order!(
     MatchDescriptor: id, name, ports as Positional, labels, request_hash, memory_request_bytes,
-    is_recorded, is_pinned, created_at; added: arbiter_shard, destinations
+    is_recorded, is_pinned, created_at; added: arbiter_shard, destinations, copy_count
 );
 define_field_order!(
     ReconfigurationReport: epoch, cause, primary_host, backup_host, completed_at,

@@ -1,6 +1,7 @@
 //! The order of the records that compete for a name after the arbiter has lost data.
 
 use super::{MatchEnd, MatchOutcome, MatchRecord};
+use crate::ids::{Epoch, Revision};
 use crate::time::WallTime;
 
 impl MatchRecord {
@@ -13,22 +14,39 @@ impl MatchRecord {
     pub fn create_loss(&self, reason: String, ended_at: WallTime) -> Self {
         let end =
             MatchEnd { loss_reason: Some(reason), ..MatchEnd::new(MatchOutcome::Lost, ended_at) };
-        Self { epoch: self.epoch.get_next(), end: Some(end), is_unverified: false, ..self.clone() }
+        Self { end: Some(end), ..self.create_verified(self.epoch.get_next()) }
+    }
+
+    /// Returns the record with which an operator lets this unverified one continue, or `None` if no
+    /// generation is left.
+    pub fn create_acceptance(&self) -> Option<Self> {
+        // The next generation belongs to a primary that may be closing its epoch at this moment.
+        Some(self.create_verified(self.epoch.advance_generation()?.advance_generation()?))
+    }
+
+    fn create_verified(&self, epoch: Epoch) -> Self {
+        Self { epoch, is_unverified: false, offered_revision: Revision(0), ..self.clone() }
     }
 
     /// Returns whether a restoration of this record replaces `stored`, which has the same name.
     ///
-    /// Only a primary that has shown its epoch to be the latest restores an active record. Any member
-    /// may restore an unverified one, and anybody an end that was once stored.
+    /// Only a primary that has started a generation restores an active record. Any replica may offer an
+    /// unverified one, and anybody restore an end that was once stored.
     pub fn supersedes_record(&self, stored: &Self) -> bool {
-        // An end has the epoch after the last one that its writer knew. A member in that epoch refutes it,
-        // and the end that a member has recorded refutes a loss.
-        let get_rank = |record: &Self| {
-            let is_lost = record.end.as_ref().is_some_and(|end| end.outcome == MatchOutcome::Lost);
-            (record.epoch, record.end.is_none(), record.is_active(), !is_lost)
-        };
+        // The members change within an epoch, so the revision orders its offers.
+        let get_rank = |record: &Self| (record.epoch, record.is_active(), record.offered_revision);
         if self.descriptor.id == stored.descriptor.id {
-            get_rank(self) > get_rank(stored)
+            match (&self.end, &stored.end) {
+                // A loss says only that no member is left, which is also true after a forgotten end.
+                (Some(end), Some(stored)) => {
+                    stored.outcome == MatchOutcome::Lost && end.outcome != MatchOutcome::Lost
+                }
+                (Some(_), None) => true,
+                (None, Some(_)) => false,
+                (None, None) => {
+                    (self.is_active() || stored.is_unverified) && get_rank(self) > get_rank(stored)
+                }
+            }
         } else if self.is_active() && stored.is_unverified {
             true
         } else {
@@ -40,7 +58,7 @@ impl MatchRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{Epoch, MatchId};
+    use crate::ids::MatchId;
     use crate::records::StoredRecord;
 
     const RECORD: &[u8] = br#"{"version":1,"value":[
@@ -71,12 +89,11 @@ mod tests {
         let winners_and_losers = [
             ((1, 3, Active), (1, 2, Active)),
             ((1, 3, Active), (1, 3, Unverified)),
-            ((1, 4, Unverified), (1, 3, Active)),
-            ((1, 3, Active), (1, 3, Ended)),
+            ((1, 3, Ended), (1, 9, Active)),
             ((1, 3, Active), (2, 1, Unverified)),
             ((2, 1, Active), (1, 9, Ended)),
             ((1, 3, Unverified), (1, 2, Unverified)),
-            ((1, 3, Unverified), (1, 3, Ended)),
+            ((1, 3, Ended), (1, 9, Unverified)),
             ((2, 1, Unverified), (1, 9, Unverified)),
             ((1, 4, Ended), (1, 3, Active)),
             ((1, 4, Ended), (1, 3, Unverified)),
@@ -92,8 +109,33 @@ mod tests {
     }
 
     #[test]
+    fn an_offer_replaces_an_earlier_one_of_its_epoch_and_never_an_active_record() {
+        let [earlier, later] = [5, 6].map(|revision| MatchRecord {
+            offered_revision: Revision(revision),
+            ..create_record((1, 4, Unverified))
+        });
+        assert!(later.supersedes_record(&earlier) && !earlier.supersedes_record(&later));
+        assert!(!later.supersedes_record(&create_record((1, 3, Active))));
+    }
+
+    #[test]
+    fn an_end_replaces_only_a_loss() {
+        let loss = create_record((1, 9, Ended));
+        let [first, second] = [2, 3].map(|epoch| MatchRecord {
+            end: Some(MatchEnd::new(
+                MatchOutcome::Ended(crate::program::ExitStatus::Aborted("stop".into())),
+                WallTime(0),
+            )),
+            ..create_record((1, epoch, Active))
+        });
+        assert!(first.supersedes_record(&loss) && !loss.supersedes_record(&first));
+        assert!(!second.supersedes_record(&first) && !first.supersedes_record(&second));
+    }
+
+    #[test]
     fn stores_the_unverified_mark_in_a_version_that_earlier_releases_refuse() {
-        let record = create_record((1, 1, Unverified));
+        let record =
+            MatchRecord { offered_revision: Revision(7), ..create_record((1, 1, Unverified)) };
         let bytes = record.encode_record();
         assert!(bytes.starts_with(br#"{"version":3,"#));
         assert_eq!(MatchRecord::decode_record(&bytes).unwrap(), record);

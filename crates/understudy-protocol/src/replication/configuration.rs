@@ -81,7 +81,17 @@ impl Configuration {
             further_followers: self.members[2..].to_vec(),
             undecided_count: self.counts.undecided_count,
             is_unverified: false,
+            offered_revision: Revision(0),
         }
+    }
+
+    /// Returns the unverified record that a replica stores while the arbiter lacks this configuration.
+    ///
+    /// # Panics
+    /// If there are fewer than two members.
+    pub fn create_offer(&self, descriptor: MatchDescriptor) -> MatchRecord {
+        let record = self.create_record(descriptor, None);
+        MatchRecord { is_unverified: true, offered_revision: self.revision, ..record }
     }
 
     /// Returns whether the members are distinct, and their number and the epoch are in range.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::configuration::{Configuration, DriftCounts, RecordState};
 use crate::backlog::BacklogLimits;
 use crate::ids::{Epoch, OutputDigest, ReplicaId, Revision, Step};
-use crate::records::{Member, ReconfigurationCause};
+use crate::records::{HostIdentity, Member, ReconfigurationCause, ReconfigurationReport};
 use crate::time::{GuestTime, HostTime};
 
 /// The largest fragment of the log in one message.
@@ -31,6 +31,8 @@ pub struct EntryPosition {
 pub enum Entry<'a> {
     /// The input of the next step.
     Record(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The same for a record that refers to a file. It counts as stored only on a host that has the file.
+    FileRecord(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The result of the steps up to one.
     Digest(DigestEntry),
     /// The first entry of an epoch.
@@ -124,12 +126,15 @@ pub enum Body<'a> {
     HandOver(TakeoverCause),
     /// Follower to primary, repeatedly: asks to be removed from the members.
     Depart(Box<Departure>),
-    /// Learner to primary: asks for the log.
+    /// Learner to primary: asks for the log. A former primary sends it once for each of its learners,
+    /// and for each member whose host has failed.
     Offer {
-        /// The sender.
+        /// The learner.
         member: Box<Member>,
         /// The `sequence` of its latest report.
         sequence: u64,
+        /// The time for which a former primary has had evidence that the host of `member` has failed.
+        absence: Duration,
     },
     /// Answers `Offer`, or the `Depart` of a learner: the match does not need the receiver.
     Dismissed {
@@ -137,7 +142,24 @@ pub enum Body<'a> {
         sequence: u64,
     },
     /// The sender does not exist. Its host answers for it.
-    Gone,
+    ReplicaNotFound,
+    /// Primary to follower or learner: information on which replication does not depend.
+    Notice(Notice),
+}
+
+/// The content of [`Body::Notice`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// Once: a change that the primary may not live to publish.
+    Report(Box<ReconfigurationReport>),
+    /// Repeatedly after the exit: a session that lacks its last updates still answers.
+    SessionAnswered,
+    /// Repeatedly: the least duration of the epoch before the reports of players cause a takeover.
+    PlayerReportDelay(Duration),
+    /// This host holds most pages of the match, and no replica.
+    StagedPages(Box<HostIdentity>),
+    /// Once: the match has no record, and never will.
+    StartFailed,
 }
 
 /// A part of the log stream.
@@ -253,6 +275,8 @@ pub struct Report {
     pub is_closed: bool,
     /// The progress of its log.
     pub log: LogProgress,
+    /// The start of the first record in its log whose file its host lacks.
+    pub missing_file_offset: Option<u64>,
     /// The progress of its process.
     pub execution: ExecutionReport,
     /// The condition of its host.
@@ -334,6 +358,8 @@ pub struct ProcessReport {
     pub memory_digest: Option<(Step, u64)>,
     /// For a copy that is not certified: where the first whole scan of its memory ends.
     pub certification_position: Option<ScanPosition>,
+    /// Whether it has been given records that a takeover has dropped. It can then take over, but not follow.
+    pub is_ahead_of_log: bool,
 }
 
 /// Whether a program still runs.
@@ -362,12 +388,24 @@ pub struct ScanPosition {
 pub struct HostReport {
     /// Whether the arbiter of the match has recently answered the host.
     pub is_arbiter_answering: bool,
-    /// Whether the host lacks CPU, so that a slow primary gains nothing by a hand-over to it.
-    pub is_overloaded: bool,
+    /// How busy its CPU is.
+    pub cpu_pressure: CpuPressure,
     /// Whether the process has a step to run and cannot: it is stopped, or lacks a file.
     pub is_process_blocked: bool,
     /// The limits of the host, while it is short of memory for unacknowledged updates.
     pub backlog_limits: Option<BacklogLimits>,
+}
+
+/// What a slow primary gains by a hand-over to a host.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CpuPressure {
+    /// Any slow primary gains.
+    #[default]
+    Low,
+    /// Its own primaries are often late, so only a much slower one gains.
+    Busy,
+    /// It lacks CPU or has recently had a slow primary, so none gains.
+    Overloaded,
 }
 
 /// The content of [`Body::Sealed`].
@@ -386,7 +424,18 @@ pub struct SealReply {
 }
 
 /// Why a follower claims the next epoch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum TakeoverCause {
     /// The failure detector has declared the host of the primary failed.
     HostFailed,
@@ -422,13 +471,28 @@ impl From<TakeoverCause> for ReconfigurationCause {
     }
 }
 
+impl Body<'_> {
+    /// Returns whether it is one of the two messages that each commit takes.
+    pub fn is_log_traffic(&self) -> bool {
+        matches!(self, Self::Append(_) | Self::Acknowledgement(_))
+    }
+}
+
 /// How a replica leaves its match.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Departure {
-    /// Once a new member replaces it, on the named host if there is one.
+    /// Once a new member takes its index in the record, on the named host if there is one. If that
+    /// host has a later member, the two exchange their indexes instead.
     Migration(Option<String>),
     /// Once a new member replaces it, or without one if no host has capacity and two members remain.
     Drain,
     /// At once, if two members remain.
     Eviction,
+}
+
+impl Departure {
+    /// Returns the host that a migration names.
+    pub fn get_host_name(&self) -> Option<&str> {
+        if let Self::Migration(name) = self { name.as_deref() } else { None }
+    }
 }

@@ -137,6 +137,8 @@ fn the_messages_between_agents_have_not_changed_under_their_version() {
         "agent/src/load.rs",
         "agent/src/transfer",
         "core/src",
+        "images/src/config.rs",
+        "images/src/store/mod.rs",
         "network/src",
         "protocol/src/heartbeat.rs",
         "supervisor/src",

@@ -21,6 +21,13 @@ use crate::{Inventory, MAX_READ_BYTES, Order, Stream};
 /// The number of hosts other than the holders that may fail to take a copy before an attempt ends.
 const MAX_FAILED_CANDIDATE_COUNT: usize = 5;
 
+/// The commit quorum of two members. A running match shrinks to that while no third host is up, and one
+/// that is over cannot.
+const MIN_QUORUM: usize = 2;
+
+/// The commit quorum of three or four members.
+const MAX_QUORUM: usize = 3;
+
 /// Why a host has sent no inventory.
 #[derive(Debug, Clone)]
 pub struct HostError {
@@ -56,11 +63,20 @@ pub trait Cluster: Sync {
     fn list_candidates(&self) -> impl Future<Output = Result<Vec<Candidate>, String>> + Send;
 }
 
+/// What a reader needs to know of the end of the stream of a running match.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StreamEnd {
+    /// Nothing, since it asks again.
+    Optional,
+    /// That no earlier reader has got more; see [`Survey::has_served_lengths`].
+    Required,
+}
+
 /// What a call of [`reconcile_copies`] is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Goal<'a> {
     /// A quorum has synced the bytes of the stream from the offset on, or has done so earlier.
-    ServeStream(Stream, u64),
+    ServeStream(Stream, u64, StreamEnd),
     /// A quorum has synced the final files, or has done so earlier.
     ServeFiles,
     /// Each holder, and at least a quorum, has synced all results.
@@ -75,8 +91,11 @@ pub struct Task<'a> {
     pub record: &'a MatchRecord,
     /// What to achieve.
     pub goal: Goal<'a>,
-    /// The number of disks that must sync a byte. It is lowered if fewer hosts are registered.
+    /// The number of disks that must sync a byte. It is lowered to 2 if only that many hosts accept copies,
+    /// and further only if fewer are registered.
     pub quorum: usize,
+    /// Whether the match has only just ended, so that a member may still begin to export its files.
+    pub is_end_recent: bool,
     /// The hosts to ask first: the holders that are up, and the caller if it has a part.
     pub first_hosts: Vec<String>,
     /// The hosts of the spares, which can have the last output of a lost match.
@@ -103,6 +122,7 @@ pub async fn reconcile_copies(cluster: &impl Cluster, task: Task<'_>) -> Survey 
         let holders = list_holders(task.record).chain(&task.spare_hosts).cloned();
         attempt.query_hosts(holders.chain(names).collect()).await;
     }
+    attempt.survey.record_queried_lengths(attempt.candidates.is_some());
     // The second pass replaces copies whose hashes the first has shown to differ.
     for _ in 0..2 {
         let order = attempt.create_order();
@@ -136,7 +156,9 @@ impl<C: Cluster> Attempt<'_, C> {
         if self.candidates.is_none() {
             let result = self.cluster.list_candidates().await;
             if let Ok(candidates) = &result {
-                self.survey.quorum = self.survey.quorum.min(candidates.len().max(1));
+                let host_count = candidates.iter().filter(|it| it.accepts_copies).count();
+                let max_quorum = host_count.max(MIN_QUORUM).min(candidates.len().max(1));
+                self.survey.quorum = self.survey.quorum.min(max_quorum);
             }
             self.survey.listing_error = result.as_ref().err().cloned();
             self.candidates = Some(result.unwrap_or_default());
@@ -181,17 +203,20 @@ impl<C: Cluster> Attempt<'_, C> {
         let is_length_open = match survey.record.end {
             Some(_) if survey.has_open_end() => match (self.goal, survey.get_manifest()) {
                 // Only the last read of a download needs to know whether some host has more.
-                (Goal::ServeStream(stream, offset), Some(manifest)) => {
+                (Goal::ServeStream(stream, offset, _), Some(manifest)) => {
                     offset.saturating_add(MAX_READ_BYTES) >= manifest.lengths[stream as usize]
                 }
                 _ => true,
             },
             Some(_) => survey.find_final_lengths().is_none(),
+            None if matches!(self.goal, Goal::ServeStream(.., StreamEnd::Required)) => {
+                !survey.has_current_primary()
+            }
             None => !survey.list_inventories().any(|(_, it)| it.has_member),
         };
         is_length_open
             || match self.goal {
-                Goal::ServeStream(stream, offset) => survey.find_gap(stream, offset).is_some(),
+                Goal::ServeStream(stream, offset, _) => survey.find_gap(stream, offset).is_some(),
                 Goal::ServeFiles => survey.lacks_files(),
                 _ => survey.lacks_part(),
             }
@@ -206,7 +231,7 @@ impl<C: Cluster> Attempt<'_, C> {
             survey.get_manifest().is_none() && !archive.as_ref().is_some_and(|it| it.is_imported);
         let ranges = Stream::ALL.map(|stream| {
             let start = match self.goal {
-                Goal::ServeStream(other, _) if other != stream => u64::MAX,
+                Goal::ServeStream(other, ..) if other != stream => u64::MAX,
                 Goal::ServeFiles if needs_manifest => 0,
                 Goal::ServeStream(..) | Goal::ServeFiles => {
                     survey.get_recorded_saved_length(stream)
@@ -317,6 +342,7 @@ impl<C: Cluster> Attempt<'_, C> {
             let find_separation = |host| copy_hosts.iter().map(|it| it.get_separation(host)).min();
             candidates.retain(|Candidate { host, is_draining, .. }| {
                 let is_useful = copy_count < self.survey.quorum
+                    || (!is_draining && copy_count < self.get_target_count())
                     || (!is_draining && find_separation(host) > Some(Separation::SameRack));
                 let is_needless = |answer: &Result<_, _>| {
                     answer.as_ref().map_or(true, |inventory| self.is_fulfilled(inventory, order))
@@ -351,11 +377,22 @@ impl<C: Cluster> Attempt<'_, C> {
         hosts.filter(has_copy).collect()
     }
 
+    /// Returns the number of copies to aim for. A match that ends during a repair has fewer members than it has asked for.
+    fn get_target_count(&self) -> usize {
+        let record = &self.survey.record;
+        match self.goal {
+            Goal::Replicate if record.end.is_some() => {
+                record.descriptor.get_copy_count().min(MAX_QUORUM).max(self.survey.quorum)
+            }
+            _ => self.survey.quorum,
+        }
+    }
+
     /// The results of an ended match also need two racks among `copy_hosts`. No download waits for that.
     fn has_enough_copies(&self, order: &Order, copy_hosts: &[&HostIdentity]) -> bool {
         let needs_two_racks = self.survey.record.end.is_some()
             && matches!(self.goal, Goal::Replicate | Goal::Drain(_));
-        self.count_copies(order) >= self.survey.quorum
+        self.count_copies(order) >= self.get_target_count()
             && (!needs_two_racks || copy_hosts.iter().any(|host| !host.shares_rack(copy_hosts[0])))
     }
 

@@ -1,10 +1,14 @@
 //! What follows from the inventories of some hosts: which results exist, which are saved, and who lacks what.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
-use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, ResultManifest};
+use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::records::{
+    MatchEnd, MatchOutcome, MatchRecord, ResultDigest, ResultManifest,
+};
 
-use super::{HostError, Task, list_holders};
+use super::{HostError, MIN_QUORUM, Task, list_holders};
 use crate::{Archive, ArchiveOrigin, ByteRanges, Export, Inventory, Stream};
 
 /// The answers of the hosts that [`reconcile_copies`](super::reconcile_copies) has asked.
@@ -14,11 +18,15 @@ pub struct Survey {
     pub(super) spare_hosts: Vec<String>,
     /// The number of disks that must sync a byte before it is served.
     pub(super) quorum: usize,
+    is_end_recent: bool,
     /// In the order in which the hosts were first asked.
     pub(super) answers: Vec<(String, Result<Inventory, HostError>)>,
     /// Why the hosts that the record does not name could not be listed.
     pub(super) listing_error: Option<String>,
     pub(super) has_reached_quorum: bool,
+    /// The lengths of the streams of a running match in the first answers. A host may fail to send a second one.
+    queried_lengths: [u64; 2],
+    has_served_lengths: bool,
 }
 
 impl Survey {
@@ -27,10 +35,49 @@ impl Survey {
             record: task.record.clone(),
             spare_hosts: task.spare_hosts.clone(),
             quorum: task.quorum,
+            is_end_recent: task.is_end_recent,
             answers: Vec::new(),
             listing_error: None,
             has_reached_quorum: false,
+            queried_lengths: [0; 2],
+            has_served_lengths: false,
         }
+    }
+
+    /// Returns whether the primary of a running match has answered, and knows all released output.
+    pub(super) fn has_current_primary(&self) -> bool {
+        self.list_inventories().any(|(_, inventory)| {
+            inventory.primary_epoch >= Some(self.record.epoch)
+                || (inventory.is_previous_release && inventory.has_member)
+        })
+    }
+
+    /// Notes what the first answers show, which precede all orders.
+    pub(super) fn record_queried_lengths(&mut self, has_asked_all_hosts: bool) {
+        if self.get_end().is_some() {
+            return;
+        }
+        let unknown_answers = self.answers.iter().filter(|(_, answer)| match answer {
+            Ok(inventory) => inventory.is_partial,
+            Err(error) => !error.is_permanent,
+        });
+        // Each served byte is on two disks or more, which need not be those of the present members.
+        let has_each_quorum = has_asked_all_hosts
+            && self.listing_error.is_none()
+            && unknown_answers.count() < MIN_QUORUM;
+        self.has_served_lengths = self.has_current_primary() || has_each_quorum;
+        self.queried_lengths = self.find_longest_lengths();
+    }
+
+    /// Returns whether the match runs, and no agent has served more of a stream than [`Self::get_queried_length`].
+    /// The answers of followers do not show that: they lag, and may have been absent from the quorum.
+    pub fn has_served_lengths(&self) -> bool {
+        self.has_served_lengths
+    }
+
+    /// Returns the length that `stream` of a running match had when the hosts were first asked.
+    pub fn get_queried_length(&self, stream: Stream) -> u64 {
+        self.queried_lengths[stream as usize]
     }
 
     pub(super) fn record_answer(&mut self, host: String, answer: Result<Inventory, HostError>) {
@@ -89,7 +136,8 @@ impl Survey {
         })
     }
 
-    /// Returns the final files. Without a manifest, it is the archive that the most disks have.
+    /// Returns the final files. Without a manifest, it is the archive that the most members have exported,
+    /// then that of the final replica, and then the one that the most disks have.
     pub fn find_archive(&self) -> Option<Archive> {
         if let Some(ResultManifest { lengths, files: Ok(digest), .. }) = self.get_manifest() {
             let (origin, digest) = (ArchiveOrigin::Copy, digest.clone());
@@ -107,12 +155,47 @@ impl Survey {
                 is_imported: false,
             })
         });
+        let final_replica = self.get_end().and_then(|end| end.final_replica);
+        let final_digest = final_replica.and_then(|it| self.list_exported_digests().remove(&it));
         // An archive from a directory has lost the fractions of its modification times.
         let archive = stored_archives.chain(exported_archives).min_by_key(|archive| {
             let copy_count = self.list_archive_hosts(archive).count();
-            (archive.origin == ArchiveOrigin::Directory, std::cmp::Reverse(copy_count))
+            let vote_count = self.count_exports(&archive.digest);
+            (
+                archive.origin == ArchiveOrigin::Directory,
+                std::cmp::Reverse((vote_count, final_digest == Some(&archive.digest), copy_count)),
+            )
         })?;
         Some(Archive { origin: ArchiveOrigin::Copy, ..archive })
+    }
+
+    /// Returns the digest of the final files of each member that has exported them.
+    fn list_exported_digests(&self) -> HashMap<ReplicaId, &ResultDigest> {
+        let archives = self.list_inventories().flat_map(|(_, inventory)| &inventory.archives);
+        let stored = archives.filter_map(|archive| match archive.origin {
+            ArchiveOrigin::Replica(replica) if !archive.is_imported => {
+                Some((replica, &archive.digest))
+            }
+            _ => None,
+        });
+        let unstored =
+            self.list_final_exports().filter_map(|it| Some((it.replica, it.digest.as_ref()?)));
+        stored
+            .chain(unstored)
+            .filter(|(replica, _)| self.record.has_final_files(*replica))
+            .collect()
+    }
+
+    fn count_exports(&self, digest: &ResultDigest) -> usize {
+        self.list_exported_digests().into_values().filter(|it| *it == digest).count()
+    }
+
+    /// Returns `None` unless the members have exported different final files, and otherwise whether more of
+    /// them agree on the chosen ones than on any others.
+    pub fn compare_exports(&self) -> Option<bool> {
+        let chosen = self.find_archive()?.digest;
+        let others = self.list_exported_digests().into_values().filter(|it| **it != chosen);
+        Some(self.count_exports(&chosen) > others.map(|it| self.count_exports(it)).max()?)
     }
 
     /// Returns the hosts whose disks have synced `archive`.
@@ -161,9 +244,24 @@ impl Survey {
         Some(reasons?.join("; ")).filter(|_| self.list_final_exports().next().is_none())
     }
 
-    /// Returns whether a host is about to have final files without help.
+    /// Returns whether two members have exported the final files, or an earlier release has stored them.
+    fn are_files_verified(&self) -> bool {
+        self.get_manifest().is_some_and(|it| it.files.is_ok() && !it.has_unverified_files)
+            || (self.find_archive())
+                .is_some_and(|it| it.is_imported || self.count_exports(&it.digest) >= 2)
+    }
+
+    /// Returns whether a host is about to have final files without help. Just after the end, that includes a
+    /// member which has yet to begin the export that could confirm or outvote the others.
     pub fn is_export_running(&self) -> bool {
+        let is_member_awaited = || {
+            self.is_end_recent
+                && self.get_end().is_some_and(|end| end.outcome != MatchOutcome::Lost)
+                && self.list_inventories().any(|(_, it)| it.has_member && it.archives.is_empty())
+                && !self.are_files_verified()
+        };
         self.list_final_exports().any(|export| export.digest.is_none() && !export.is_stalled)
+            || is_member_awaited()
     }
 
     /// Returns whether a host that has answered will soon have more.
@@ -178,7 +276,7 @@ impl Survey {
             .or(self.get_end().and_then(|end| end.artifact_lengths));
         [0, 1].map(|index| {
             let lengths = self.list_inventories().map(|(_, it)| it.streams[index].length);
-            lengths.fold(least_lengths.unwrap_or_default()[index], u64::max)
+            lengths.fold(least_lengths.unwrap_or(self.queried_lengths)[index], u64::max)
         })
     }
 
@@ -301,8 +399,9 @@ impl Survey {
             .list_inventories()
             .any(|(host, it)| it.is_previous_release && self.is_holder(host));
         let hashes = Stream::ALL.map(|stream| self.find_hash(stream).cloned());
+        let has_unverified_files = files.is_ok() && !self.are_files_verified();
         (self.list_complete_hosts(None).len() >= self.quorum && !has_previous_release)
-            .then_some(ResultManifest { lengths, hashes, files })
+            .then_some(ResultManifest { lengths, hashes, files, has_unverified_files })
     }
 
     /// Returns why the hosts that were asked have not done more, and whether a later attempt may succeed.
@@ -319,7 +418,11 @@ impl Survey {
                     is_transient = true;
                     reasons.push(format!("host {host}: the match process does not answer"));
                 }
-                Ok(inventory) => is_transient |= inventory.has_member && self.get_end().is_some(),
+                Ok(inventory) if inventory.has_member && self.get_end().is_some() => {
+                    is_transient = true;
+                    reasons.push(format!("host {host}: the match process does not answer, is within a step, or has not learned of the end"));
+                }
+                Ok(_) => {}
                 Err(error) if is_expected || !error.is_permanent => {
                     is_transient |= !error.is_permanent;
                     reasons.push(error.message.clone());

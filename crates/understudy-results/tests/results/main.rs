@@ -2,6 +2,7 @@
 
 mod import;
 mod reconciler;
+mod release_0_3_0;
 mod store;
 
 use std::io::Write;

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use futures_util::FutureExt;
 use serde_json::json;
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{
     HostIdentity, MatchEnd, MatchOutcome, MatchRecord, Member, ResultDigest,
@@ -13,7 +13,7 @@ use understudy_protocol::records::{
 use understudy_protocol::time::WallTime;
 use understudy_results::{
     Archive, ArchiveOrigin, ByteRanges, Candidate, Cluster, Goal, HostError, Inventory, Order,
-    Stream, Survey, Task, list_holders, reconcile_copies,
+    Stream, StreamEnd, Survey, Task, list_holders, reconcile_copies,
 };
 
 const LENGTH: u64 = 100;
@@ -92,7 +92,9 @@ impl TestCluster {
     fn reconcile(&self, record: &MatchRecord, goal: Goal<'_>) -> Survey {
         let (quorum, first_hosts) =
             (record.list_members().count().min(3), list_holders(record).cloned().collect());
-        let task = Task { record, goal, quorum, first_hosts, spare_hosts: Vec::new() };
+        let is_end_recent = record.end.as_ref().is_some_and(|end| end.ended_at != WallTime(0));
+        let task =
+            Task { record, goal, quorum, is_end_recent, first_hosts, spare_hosts: Vec::new() };
         reconcile_copies(self, task).now_or_never().unwrap()
     }
 
@@ -113,17 +115,18 @@ fn create_identity(name: &str) -> HostIdentity {
     serde_json::from_value(fields).unwrap()
 }
 
+fn create_member(index: u64) -> Member {
+    Member { replica: ReplicaId(index), host: create_identity(&format!("host-{index}")) }
+}
+
 fn create_record(member_count: u64, end: Option<MatchEnd>) -> MatchRecord {
-    let create_member = |index| Member {
-        replica: ReplicaId(index),
-        host: create_identity(&format!("host-{index}")),
-    };
     let descriptor = json!([1, "one", [], {}, "", 0, false, false, 0]);
     let (primary, backup) = (create_member(0), create_member(1));
     let fields = json!({"descriptor": descriptor, "epoch": 1, "primary": primary, "backup": backup,
         "cause": "start", "drift_count": 0, "preemption_count": 0, "end": end});
     let mut record: MatchRecord = serde_json::from_value(fields).unwrap();
     record.set_members((0..member_count).map(create_member));
+    record.descriptor.copy_count = Some(member_count as u8);
     record
 }
 
@@ -159,7 +162,6 @@ fn a_byte_is_saved_exactly_if_a_quorum_of_disks_can_sync_it() {
     for seed in 0..3000 {
         let mut random = fastrand::Rng::with_seed(seed);
         let (member_count, is_over) = (random.u64(2..=4), random.bool());
-        let quorum = member_count.min(3) as usize;
         let create_random_host = |index| {
             let ranges = (0..random.u8(..3)).map(|_| random.u64(..LENGTH)).collect::<Vec<_>>();
             let ranges =
@@ -171,10 +173,14 @@ fn a_byte_is_saved_exactly_if_a_quorum_of_disks_can_sync_it() {
             host
         };
         let cluster = TestCluster::new((0..6).map(create_random_host));
+        // Two disks are enough only while no third host is up.
+        let quorum =
+            (member_count.min(3) as usize).min(cluster.count_hosts(|it| !it.is_down).max(2));
         let record = create_record(member_count, create_end(LENGTH, None).filter(|_| is_over));
         let survey = cluster.reconcile(
             &record,
-            [Goal::Replicate, Goal::ServeStream(Stream::Console, 0)][seed as usize % 2],
+            [Goal::Replicate, Goal::ServeStream(Stream::Console, 0, StreamEnd::Optional)]
+                [seed as usize % 2],
         );
 
         let (saved_length, available) = (
@@ -208,7 +214,7 @@ fn one_host_serves_what_was_saved_and_nothing_after_it() {
     let (cluster, record) = (TestCluster::new((0..4).map(create_member)), create_record(4, None));
     let read_saved_length = || {
         cluster
-            .reconcile(&record, Goal::ServeStream(Stream::Console, 0))
+            .reconcile(&record, Goal::ServeStream(Stream::Console, 0, StreamEnd::Optional))
             .get_saved_length(Stream::Console)
     };
     assert_eq!(read_saved_length(), 50);
@@ -217,6 +223,49 @@ fn one_host_serves_what_was_saved_and_nothing_after_it() {
             (create_prefix(LENGTH), name != "host-3");
     }
     assert_eq!(read_saved_length(), 50);
+}
+
+/// Each host may lag, be down or have a failed disk at each read, and the members change in between.
+#[test]
+fn a_whole_read_of_a_running_match_is_no_shorter_than_an_earlier_one() {
+    let mut whole_count = 0;
+    for seed in 0..2_000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (cluster, mut served_length) = (TestCluster::new(vec![Host::default(); 6]), 0);
+        let mut indexes = [0, 1, 2, 3, 4, 5];
+        for epoch in 1..6 {
+            let (released_length, member_count) = (10 * epoch, random.usize(2..=4));
+            random.shuffle(&mut indexes);
+            let mut record = create_record(2, None);
+            record.epoch = Epoch(epoch);
+            record.set_members(indexes[..member_count].iter().map(|index| create_member(*index)));
+            for (rank, index) in indexes.iter().enumerate() {
+                let mut hosts = cluster.0.lock().unwrap();
+                let host = hosts.get_mut(&format!("host-{index}")).unwrap();
+                (host.is_down, host.has_failed_disk) = (random.u8(..3) == 0, random.u8(..8) == 0);
+                // A deposed primary may not know of its successor.
+                let is_current = rank == 0 && random.bool();
+                let (inventory, is_member) = (&mut host.inventory, rank < member_count);
+                inventory.primary_epoch =
+                    is_current.then_some(record.epoch).or(inventory.primary_epoch);
+                inventory.has_member = is_member;
+                let length =
+                    if is_current { released_length } else { random.u64(1..released_length) };
+                if is_member {
+                    inventory.streams[0].stored.insert(0..length);
+                }
+            }
+            let goal = Goal::ServeStream(Stream::Console, 0, StreamEnd::Required);
+            let survey = cluster.reconcile(&record, goal);
+            if survey.has_served_lengths() {
+                let length = survey.get_queried_length(Stream::Console);
+                assert!(length >= served_length, "seed {seed}: {length} after {served_length}");
+                whole_count += 1;
+            }
+            served_length = served_length.max(survey.get_saved_length(Stream::Console));
+        }
+    }
+    assert!(whole_count > 5_000, "{whole_count}");
 }
 
 #[test]
@@ -235,6 +284,43 @@ fn the_manifest_has_the_output_and_the_files_of_the_final_replica() {
     assert_eq!((manifest.lengths[0], &*manifest.files.unwrap().hash), (LENGTH, "files-1"));
     assert_eq!(manifest.hashes[0].as_deref(), Some("false"));
     assert!(!cluster.0.lock().unwrap()["host-0"].has_drifted);
+}
+
+/// Returns a host whose member has exported the files `hash`, or else has yet to export any.
+fn create_exporter(replica: u64, hash: Option<&str>) -> Host {
+    let mut host = create_host(create_prefix(LENGTH), hash.map(|_| replica));
+    host.inventory
+        .archives
+        .iter_mut()
+        .zip(hash)
+        .for_each(|(it, hash)| it.digest.hash = hash.into());
+    host.inventory.has_member = hash.is_none();
+    host
+}
+
+#[test]
+fn the_files_of_a_stop_are_those_of_the_majority_or_else_unverified() {
+    let (intact, damaged) = (Some("intact"), Some("damaged"));
+    for (hashes, is_end_recent, expected) in [
+        ([damaged, intact, intact], true, Some(("intact", false))),
+        ([None, intact, intact], true, Some(("intact", false))),
+        ([damaged, None, intact], true, None),
+        ([damaged, None, intact], false, Some(("damaged", true))),
+        ([intact, None, None], false, Some(("intact", true))),
+    ] {
+        let cluster = TestCluster::new((0..).zip(hashes).map(|(id, it)| create_exporter(id, it)));
+        let end = create_end(LENGTH, Some(0)).map(|end| MatchEnd {
+            final_state: Some(Default::default()),
+            ended_at: WallTime(is_end_recent.into()),
+            ..end
+        });
+        let manifest =
+            cluster.reconcile(&create_record(3, end), Goal::ServeFiles).create_manifest();
+        let actual = manifest
+            .as_ref()
+            .map(|it| (&*it.files.as_ref().unwrap().hash, it.has_unverified_files));
+        assert_eq!(actual, expected, "{hashes:?}");
+    }
 }
 
 #[test]
@@ -264,7 +350,7 @@ fn an_offset_beyond_the_end_has_no_gap_and_no_source() {
     for offset in [LENGTH, LENGTH + 1, u64::MAX] {
         let survey = cluster.reconcile(
             &create_record(2, create_end(LENGTH, None)),
-            Goal::ServeStream(Stream::Console, offset),
+            Goal::ServeStream(Stream::Console, offset, StreamEnd::Optional),
         );
         assert!(
             survey.find_gap(Stream::Console, offset).is_none()
@@ -292,5 +378,18 @@ fn the_copies_of_an_ended_match_are_in_two_racks_and_zones_where_hosts_allow() {
         let names: Vec<_> =
             survey.list_complete_hosts(None).into_iter().map(|(name, _)| name).collect();
         assert_eq!(names, expected);
+    }
+}
+
+#[test]
+fn a_match_that_ends_with_two_of_its_four_members_gets_a_third_copy_if_a_disk_takes_it() {
+    for (has_failed_disk, expected_count) in [(false, 3), (true, 2)] {
+        let mut hosts = vec![Host { has_failed_disk, ..Host::default() }; 4];
+        hosts[..2].fill(create_host(create_prefix(LENGTH), Some(0)));
+        let mut record = create_record(2, create_end(LENGTH, None));
+        record.descriptor.copy_count = Some(4);
+        let survey = TestCluster::new(hosts).reconcile(&record, Goal::Replicate);
+        assert_eq!(survey.list_complete_hosts(None).len(), expected_count);
+        assert!(survey.create_manifest().is_some());
     }
 }

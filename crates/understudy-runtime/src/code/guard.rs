@@ -16,7 +16,7 @@ use crate::memory::{PAGE_BYTES, Protection, align_down};
 /// The steps that may execute a page before it counts as hot and its traps stay on.
 const MAX_OPENING_COUNT: u8 = 16;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Guard {
     traps: InstructionTraps,
     opening_count: u8,
@@ -28,13 +28,13 @@ impl Executor<'_> {
         let page = align_down(address);
         let is_cpuid = instruction == TrappedInstruction::Cpuid;
         let traps = InstructionTraps { cpuid: is_cpuid, rdtsc: !is_cpuid };
-        self.task.code.guards.entry(page).or_default().traps |= traps;
+        self.task.space.code.guards.entry(page).or_default().traps |= traps;
         self.close_guard(page);
     }
 
     /// Makes the page of `address` executable for this step, and returns whether it has a guard.
     pub fn open_guard(&mut self, address: u64) -> bool {
-        let (page, code) = (align_down(address), &mut self.task.code);
+        let (page, code) = (align_down(address), &mut self.task.space.code);
         let Some(guard) = code.guards.get_mut(&page).filter(|_| !code.open_pages.contains(&page))
         else {
             return false;
@@ -45,16 +45,19 @@ impl Executor<'_> {
         self.memory.protect_range(page..page + PAGE_BYTES, Protection::READ_EXECUTE).is_ok()
     }
 
-    /// Closes the guards that this step has opened.
+    /// Closes the guards that the selected process has opened. Those of others stay open until they end a step.
     pub fn close_guards(&mut self) {
-        while let Some(page) = self.task.code.open_pages.pop() {
+        if self.memory.has_parked_regions(self.get_space_id()) {
+            return;
+        }
+        while let Some(page) = self.task.space.code.open_pages.pop() {
             self.close_guard(page);
         }
-        self.task.code.step_traps = InstructionTraps::default();
+        self.task.space.code.step_traps = InstructionTraps::default();
     }
 
     fn close_guard(&mut self, page: u64) {
-        let code = &mut self.task.code;
+        let code = &mut self.task.space.code;
         if let Some(guard) = code.guards.get(&page)
             && (guard.opening_count >= MAX_OPENING_COUNT
                 || self.memory.protect_range(page..page + PAGE_BYTES, Protection::READ).is_err())
@@ -68,9 +71,9 @@ impl Executor<'_> {
     pub(super) fn remove_guards(&mut self, range: &Range<u64>) {
         if self.task.machine_version >= MachineVersion::Third {
             // A later guard at the same address starts closed, and this step must be able to open it.
-            self.task.code.open_pages.retain(|page| !range.contains(page));
+            self.task.space.code.open_pages.retain(|page| !range.contains(page));
         }
-        for (page, _) in self.task.code.guards.extract_if(range.clone(), |_, _| true) {
+        for (page, _) in self.task.space.code.guards.extract_if(range.clone(), |_, _| true) {
             // With a full region table the page stays non-executable, which is safe.
             let _ = self.memory.protect_range(page..page + PAGE_BYTES, Protection::READ_EXECUTE);
         }

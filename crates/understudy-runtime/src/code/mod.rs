@@ -17,9 +17,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::ids::ContentHash;
 use understudy_protocol::prefetch::PrefetchList;
 
 use self::guard::Guard;
+use self::scan::Scan;
 use self::syscall_site::{JUMP_BYTES, STUB_BYTES};
 pub use self::xsave::XsaveError;
 use crate::cpu::InstructionTraps;
@@ -60,7 +62,7 @@ struct Jump {
     original: [u8; JUMP_BYTES],
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct CodePatches {
     /// The bytes that [`TRAP_BYTE`] replaces, by address.
     trap_addresses: BTreeMap<u64, u8>,
@@ -90,33 +92,57 @@ impl CodePatches {
     }
 }
 
+/// The scans of the files that children have mapped, by content and range. Scanning the C library takes longer than
+/// the rest of a short command. It is a cache of this host.
+#[derive(Debug, Default)]
+pub struct ScanCache(BTreeMap<(ContentHash, usize, usize), Scan>);
+
+impl ScanCache {
+    /// Beyond this count the cache is cleared.
+    const MAX_SCAN_COUNT: usize = 256;
+    /// A scan with more matches is not kept.
+    const MAX_MATCH_COUNT: usize = 1_024;
+
+    fn insert_scan(&mut self, key: (ContentHash, usize, usize), scan: Scan) {
+        if self.0.len() >= Self::MAX_SCAN_COUNT {
+            self.0.clear();
+        }
+        if scan.offsets.len() + scan.uncertain.len() <= Self::MAX_MATCH_COUNT {
+            self.0.insert(key, scan);
+        }
+    }
+}
+
 impl Executor<'_> {
     /// Ensures that every [`TrappedInstruction`] in the new, executable `region` traps.
     pub fn intercept_instructions(&mut self, region: &Region) {
-        let (file, file_offset) = match &region.backing {
+        let (content, start) = match &region.backing {
             Backing::File { content, offset } if !region.protection.is_writable() => {
-                (self.content.open_content(&content.hash).map_bytes(content.size), *offset)
+                (content, *offset)
             }
-            _ => return self.task.code.traps = InstructionTraps::ALL,
+            _ => return self.task.space.code.traps = InstructionTraps::ALL,
         };
-        let end_offset = file.len().min((file_offset + region.end - region.start) as usize);
-        let scan =
-            scan::scan_bytes(&file, file_offset as usize..end_offset, self.task.machine_version);
-        for address in scan.offsets.into_iter().map(|offset| region.start + offset) {
+        let file = self.content.open_content(&content.hash).map_bytes(content.size);
+        let offsets = start as usize..file.len().min((start + region.end - region.start) as usize);
+        let key = (content.hash, offsets.start, offsets.end);
+        let scan = (self.task.scan_cache.0.remove(&key))
+            .unwrap_or_else(|| scan::scan_bytes(&file, offsets, self.task.machine_version));
+        for &offset in &scan.offsets {
+            let address = region.start + offset;
             self.memory.force_write(address, &[TRAP_BYTE]);
-            self.task
-                .code
-                .trap_addresses
-                .insert(address, file[(file_offset + address - region.start) as usize]);
+            self.task.space.code.trap_addresses.insert(address, file[(start + offset) as usize]);
         }
-        for (offset, instruction) in scan.uncertain {
+        for &(offset, instruction) in &scan.uncertain {
             self.add_guard(region.start + offset, instruction);
+        }
+        if self.task.has_created_process {
+            self.task.scan_cache.insert_scan(key, scan);
         }
     }
 
     /// Returns the instruction at `address`, patched or not, if it is one that traps.
     pub fn find_trapped_instruction(&self, address: u64) -> Option<TrappedInstruction> {
-        let is_patched = self.task.code.trap_addresses.get(&address) == Some(&ESCAPE_BYTE);
+        let is_patched = self.task.space.code.trap_addresses.get(&address) == Some(&ESCAPE_BYTE);
         TrappedInstruction::ALL.into_iter().find(|instruction| {
             let encoding = instruction.get_encoding();
             let bytes = self.memory.get_bytes(address, encoding.len());
@@ -130,7 +156,8 @@ impl Executor<'_> {
     pub fn emulate_xgetbv(&mut self) -> bool {
         let context = &mut self.task.threads.get_current_mut().context;
         let registers = &mut context.registers;
-        let is_xgetbv = self.task.code.trap_addresses.get(&registers.rip) == Some(&ESCAPE_BYTE)
+        let is_xgetbv = self.task.space.code.trap_addresses.get(&registers.rip)
+            == Some(&ESCAPE_BYTE)
             && (self.memory.get_bytes(registers.rip, XGETBV_ENCODING.len()))
                 .is_ok_and(|bytes| bytes[1..] == XGETBV_ENCODING[1..]);
         let read_register = || context.extended_state.read_control_register(registers.rcx as u32);
@@ -148,7 +175,7 @@ impl Executor<'_> {
             return;
         }
         for (address, original) in
-            self.task.code.trap_addresses.extract_if(range.clone(), |_, _| true)
+            self.task.space.code.trap_addresses.extract_if(range.clone(), |_, _| true)
         {
             self.memory.force_write(address, &[original]);
         }
@@ -156,7 +183,7 @@ impl Executor<'_> {
         let is_affected = |jump: &mut Jump| {
             overlaps(jump.site, JUMP_BYTES as u64) || overlaps(jump.stub, STUB_BYTES)
         };
-        for jump in self.task.code.jumps.extract_if(.., is_affected) {
+        for jump in self.task.space.code.jumps.extract_if(.., is_affected) {
             self.memory.force_write(jump.site, &jump.original);
         }
     }

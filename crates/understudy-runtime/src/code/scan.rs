@@ -30,7 +30,7 @@ pub(super) struct Scan {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Verdict {
+enum Classification {
     Instruction,
     NoInstruction,
     Uncertain,
@@ -43,11 +43,13 @@ pub(super) fn scan_bytes(file: &[u8], range: Range<usize>, version: MachineVersi
     for instruction in TrappedInstruction::ALL {
         for index in memchr::memmem::find_iter(&file[range.clone()], instruction.get_encoding()) {
             let offset = range.start + index;
-            match layout.as_ref().map_or(Verdict::Uncertain, |layout| layout.classify_match(offset))
+            match layout
+                .as_ref()
+                .map_or(Classification::Uncertain, |layout| layout.classify_match(offset))
             {
-                Verdict::Instruction => scan.offsets.push(index as u64),
-                Verdict::NoInstruction => {}
-                Verdict::Uncertain => scan.uncertain.push((index as u64, instruction)),
+                Classification::Instruction => scan.offsets.push(index as u64),
+                Classification::NoInstruction => {}
+                Classification::Uncertain => scan.uncertain.push((index as u64, instruction)),
             }
         }
     }
@@ -55,8 +57,9 @@ pub(super) fn scan_bytes(file: &[u8], range: Range<usize>, version: MachineVersi
     let Some(layout) = layout else { return scan };
     let code = &file[range.clone()];
     if version >= MachineVersion::Fourth {
-        let indexes = memchr::memmem::find_iter(code, &XGETBV_ENCODING)
-            .filter(|index| layout.classify_match(range.start + index) == Verdict::Instruction);
+        let indexes = memchr::memmem::find_iter(code, &XGETBV_ENCODING).filter(|index| {
+            layout.classify_match(range.start + index) == Classification::Instruction
+        });
         scan.offsets.extend(indexes.map(|index| index as u64));
     }
     let x87_indexes = memchr::memchr2_iter(X87_SAVE_OPCODES[0], X87_SAVE_OPCODES[1], code);
@@ -69,10 +72,10 @@ pub(super) fn scan_bytes(file: &[u8], range: Range<usize>, version: MachineVersi
             Some(_) => {
                 let start = offset.saturating_sub(SYNCHRONIZATION_BYTES);
                 version >= MachineVersion::Third
-                    && decode_up_to(file, start, offset) != Some(Verdict::NoInstruction)
+                    && decode_up_to(file, start, offset) != Some(Classification::NoInstruction)
             }
         };
-        if is_save && layout.classify_match(offset) == Verdict::Instruction {
+        if is_save && layout.classify_match(offset) == Classification::Instruction {
             scan.offsets.push(index as u64);
         }
     }
@@ -81,7 +84,7 @@ pub(super) fn scan_bytes(file: &[u8], range: Range<usize>, version: MachineVersi
 
 /// Decodes from `start`, and returns what that makes of the match at `offset`, or `None` if the bytes
 /// in between are not instructions.
-fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Verdict> {
+fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Classification> {
     let distance = offset - start;
     let instruction =
         decode_instructions(&file[start..]).find(|instruction| instruction.end > distance)?;
@@ -89,22 +92,22 @@ fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Verdict> {
         && is_rex_prefix(file[offset - 1])
         && SaveKind::from_code(&file[offset..]).is_some();
     Some(if instruction.prefix_end != distance {
-        Verdict::NoInstruction
+        Classification::NoInstruction
     } else if instruction.start == distance || is_save_with_rex {
-        Verdict::Instruction
+        Classification::Instruction
     } else {
-        Verdict::Uncertain
+        Classification::Uncertain
     })
 }
 
 /// Decodes from consecutive offsets, one of which starts an instruction if the bytes are code.
-fn decode_from_all_offsets(file: &[u8], offset: usize) -> Verdict {
+fn decode_from_all_offsets(file: &[u8], offset: usize) -> Classification {
     let first = offset.saturating_sub(SYNCHRONIZATION_BYTES);
     let starts = first..offset.min(first + MAX_INSTRUCTION_BYTES);
     let verdicts = starts.filter_map(|start| decode_up_to(file, start, offset));
     verdicts
-        .reduce(|left, right| if left == right { left } else { Verdict::Uncertain })
-        .unwrap_or(Verdict::Uncertain)
+        .reduce(|left, right| if left == right { left } else { Classification::Uncertain })
+        .unwrap_or(Classification::Uncertain)
 }
 
 /// What an ELF file says about where its code is.
@@ -138,17 +141,20 @@ impl<'a> Layout<'a> {
         })
     }
 
-    fn classify_match(&self, offset: usize) -> Verdict {
+    fn classify_match(&self, offset: usize) -> Classification {
         let is_in_section = self.code_sections.iter().any(|range| range.contains(&(offset as u64)));
         if !is_in_section && !self.code_sections.is_empty() {
-            return Verdict::NoInstruction;
+            return Classification::NoInstruction;
         }
         if let Some(start) = self.find_function_start(offset as u64) {
-            return decode_up_to(self.file, start as usize, offset).unwrap_or(Verdict::Uncertain);
+            return decode_up_to(self.file, start as usize, offset)
+                .unwrap_or(Classification::Uncertain);
         }
         match decode_from_all_offsets(self.file, offset) {
-            Verdict::Instruction if !self.is_all_code && !self.is_in_go_function(offset as u64) => {
-                Verdict::Uncertain
+            Classification::Instruction
+                if !self.is_all_code && !self.is_in_go_function(offset as u64) =>
+            {
+                Classification::Uncertain
             }
             verdict => verdict,
         }
@@ -216,8 +222,8 @@ mod tests {
     fn tells_an_instruction_from_the_same_bytes_in_an_operand() {
         // mov eax, 0xa20f; cpuid
         let file = pad_code(&[0xb8, 0x0f, 0xa2, 0, 0, 0x0f, 0xa2]);
-        assert_eq!(decode_from_all_offsets(&file, 129), Verdict::NoInstruction);
-        assert_eq!(decode_from_all_offsets(&file, 133), Verdict::Instruction);
+        assert_eq!(decode_from_all_offsets(&file, 129), Classification::NoInstruction);
+        assert_eq!(decode_from_all_offsets(&file, 133), Classification::Instruction);
     }
 
     #[test]

@@ -10,7 +10,8 @@ use super::{CodePatches, Jump};
 use crate::cpu::CALL_GATE;
 use crate::executor::Executor;
 use crate::memory::{
-    Backing, GUEST_START, PAGE_BYTES, Protection, Region, RegionKind, USER_END, align_down,
+    Backing, GUEST_START, PAGE_BYTES, PARKING_RANGE, Protection, Region, RegionKind, USER_END,
+    align_down,
 };
 
 pub(super) const JUMP_BYTES: usize = 5;
@@ -107,8 +108,10 @@ impl Executor<'_> {
     /// it is hot.
     pub fn record_syscall_trap(&mut self) {
         let registers = &self.task.threads.get_current().context.registers;
-        let (site, counts) =
-            (registers.rip.wrapping_sub(SYSCALL.len() as u64), &mut self.task.code.trap_counts);
+        let (site, counts) = (
+            registers.rip.wrapping_sub(SYSCALL.len() as u64),
+            &mut self.task.space.code.trap_counts,
+        );
         // Unwinders recognise a signal frame by the bytes of its `rt_sigreturn`.
         if registers.rax == libc::SYS_rt_sigreturn as u64
             || (counts.len() >= MAX_COUNTED_SITE_COUNT && !counts.contains_key(&site))
@@ -118,7 +121,7 @@ impl Executor<'_> {
         let count = counts.entry(site).or_default();
         *count = count.saturating_add(1);
         if *count == HOT_TRAP_COUNT && self.patch_site(site).is_some() {
-            self.task.code.trap_counts.remove(&site);
+            self.task.space.code.trap_counts.remove(&site);
         }
     }
 
@@ -134,20 +137,23 @@ impl Executor<'_> {
         if self.memory.find_region(stub).is_none() {
             let page = align_down(stub)..align_down(stub) + PAGE_BYTES;
             let region = Region::new(page, Protection::READ_EXECUTE, RegionKind::Stub);
+            let region = Region { space_id: self.get_space_id(), ..region };
             self.memory.map_region(region, self.content).ok()?;
         }
         self.memory.force_write(stub, &stub_code);
         self.memory.force_write(site, &encode_jump(site, stub));
-        let code = &mut self.task.code;
+        let code = &mut self.task.space.code;
         code.jumps.insert(code.count_jumps(site), Jump { site, stub, original });
         Some(())
     }
 
     fn is_free_stub(&self, address: u64) -> bool {
         (GUEST_START..USER_END).contains(&address)
-            && self.task.code.jumps.iter().all(|jump| jump.stub != address)
+            && !(self.task.has_created_process && PARKING_RANGE.contains(&address))
+            && self.task.space.code.jumps.iter().all(|jump| jump.stub != address)
             && self.memory.find_region(address).is_none_or(|region| {
-                (region.kind, region.protection) == (RegionKind::Stub, Protection::READ_EXECUTE)
+                (region.kind, region.protection, region.space_id)
+                    == (RegionKind::Stub, Protection::READ_EXECUTE, self.get_space_id())
             })
     }
 }

@@ -124,7 +124,7 @@ impl Executor<'_> {
         let mut code: Vec<u8> = (0..MAX_INSTRUCTION_BYTES as u64).map_while(read_byte).collect();
         let index = usize::from(is_rex_prefix(*code.first()?));
         *code.get_mut(index)? =
-            *self.task.code.trap_addresses.get(&(registers.rip + index as u64))?;
+            *self.task.space.code.trap_addresses.get(&(registers.rip + index as u64))?;
         decode_xsave(&code, registers)
     }
 

@@ -50,8 +50,7 @@ pub struct SiteFinder {
 }
 
 fn holds_code_address(memory: &AddressSpace, slot: u64) -> bool {
-    let region = memory.read_value(slot).ok().and_then(|address| memory.find_region(address));
-    region.is_some_and(|region| region.protection.is_executable())
+    memory.read_value(slot).is_ok_and(|address| memory.is_executable(address))
 }
 
 impl SiteFinder {

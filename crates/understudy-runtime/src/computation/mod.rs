@@ -20,7 +20,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::ThreadId;
-use understudy_kernel::identity::PROCESS_ID;
 use understudy_protocol::computation::{CostUpdate, StepMeasurement, ThreadIdentity};
 use understudy_protocol::log::{MachineVersion, RecordHeader};
 use understudy_protocol::output::StepStatus;
@@ -227,9 +226,13 @@ impl Executor<'_> {
             };
         }
         for &(id, nanoseconds) in &update.thread_times {
-            let thread = task.threads.find_thread(id).map(|thread| thread.id);
-            task.clock.add_computation(thread, nanoseconds);
+            let thread = task.threads.find_thread(id).map(|thread| (thread.id, thread.process_id));
+            // The time of a child that has exited counts only for the match. No process has the id 0.
+            let default_id = if task.has_created_process { 0 } else { task.first_process_id };
+            task.clock.switch_process(thread.map_or(default_id, |(_, process_id)| process_id));
+            task.clock.add_computation(thread.map(|(id, _)| id), nanoseconds);
         }
+        task.clock.switch_process(task.process.get_selected_id());
     }
 
     /// Begins the first segment of a step whose events have been applied.
@@ -293,8 +296,8 @@ impl Executor<'_> {
         computation.slice_nanoseconds = 0;
         // A background thread that keeps reading the clock must not hold the inputs and updates of the
         // others until it is done.
-        if self.task.threads.get_thread_count() > 1 && computation.policy.has_frequent_reads() {
-            computation.clear_allowed_lead();
+        if computation.policy.has_frequent_reads() && self.has_competing_thread() {
+            self.task.computation.clear_allowed_lead();
         }
         true
     }
@@ -460,7 +463,7 @@ impl Executor<'_> {
         });
         measurement.busiest_thread = self.profiler.find_busiest_thread().map(|id| ThreadIdentity {
             id,
-            is_main: id == PROCESS_ID,
+            is_main: id == task.first_process_id || task.process.get(id).is_some(),
             name: task.threads.find_thread(id).map(|thread| thread.name).unwrap_or_default(),
         });
         measurement

@@ -11,7 +11,7 @@ use understudy_protocol::time::GuestTime;
 
 use super::MAX_ESTIMATE_COUNT;
 use super::segment::SegmentKey;
-use crate::cpu::{get_cpu_nanoseconds, get_tick_count};
+use crate::cpu::{WorkClock, get_tick_count};
 
 /// The CPU time beyond the fixed costs from which a step is heavy. Lighter programs are not profiled.
 pub const HEAVY_STEP_NANOSECONDS: u64 = 1_000_000;
@@ -88,10 +88,11 @@ impl SegmentStatistics {
 pub struct Profiler {
     /// Whether steps report an empty measurement. It changes only between steps.
     pub is_suspended: bool,
+    pub clock: WorkClock,
     /// The reads that the vDSO has answered in the current segment, and their estimates.
     batched_read_count: u64,
     batched_nanoseconds: u64,
-    /// The CPU clock of the host thread at the start of the step and of the segment.
+    /// The value of `clock` at the start of the step and of the segment.
     step_start_nanoseconds: u64,
     segment_start_nanoseconds: u64,
     segment_start_tick_count: u64,
@@ -121,7 +122,10 @@ pub struct Profiler {
 
 impl Profiler {
     pub fn begin_step(&mut self) {
-        self.step_start_nanoseconds = if self.is_suspended { 0 } else { get_cpu_nanoseconds() };
+        if self.is_suspended {
+            self.clock.record_other_work();
+        }
+        self.step_start_nanoseconds = if self.is_suspended { 0 } else { self.clock.begin_step() };
         self.segment_start_nanoseconds = self.step_start_nanoseconds;
         self.segment_start_tick_count = get_tick_count();
         (self.computed_nanoseconds, self.timeout_excess_nanoseconds) = (0, 0);
@@ -137,12 +141,12 @@ impl Profiler {
     /// Begins to measure a slice of `branch_count`, or ends the measurement without a result.
     pub fn begin_slice(&mut self, branch_count: Option<u32>) {
         let branch_count = branch_count.filter(|_| !self.is_suspended);
-        self.slice_start = branch_count.map(|count| (count, get_cpu_nanoseconds()));
+        self.slice_start = branch_count.map(|count| (count, self.clock.read_nanoseconds()));
     }
 
     /// Returns the branch count and the CPU time of the slice, if it was measured.
     pub fn end_slice(&mut self) -> Option<(u32, u64)> {
-        self.slice_start.take().map(|(count, start)| (count, get_cpu_nanoseconds() - start))
+        self.slice_start.take().map(|(count, start)| (count, self.clock.read_nanoseconds() - start))
     }
 
     /// Returns the longest run of one thread in the step, with its CPU time.
@@ -169,7 +173,7 @@ impl Profiler {
             (self.batched_read_count, self.batched_nanoseconds) = (0, 0);
             return;
         }
-        let now = get_cpu_nanoseconds();
+        let now = self.clock.read_nanoseconds();
         let measured = now - std::mem::replace(&mut self.segment_start_nanoseconds, now);
         self.segment_start_tick_count = get_tick_count();
         let charged = segment.guest_cpu_nanoseconds - self.guest_cpu_nanoseconds;

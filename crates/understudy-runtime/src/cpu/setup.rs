@@ -42,6 +42,7 @@ pub fn install_traps() {
     SWITCH_STATE.components.store(get_host_cpu().components, Relaxed);
     MEMORY_STATISTICS.get_or_init(|| File::open("/proc/self/statm").expect("/proc is mounted"));
 
+    super::work_clock::calibrate_counter();
     map_call_gate();
     install_signal_handlers();
     start_cpu_timer();
@@ -80,10 +81,15 @@ impl BitOrAssign for InstructionTraps {
     }
 }
 
-/// Turns the hardware traps on or off. The runtime itself executes neither instruction.
+static TRAPS_RDTSC: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn is_counter_trapped() -> bool {
+    TRAPS_RDTSC.load(Relaxed)
+}
+
+/// Turns the hardware traps on or off. The runtime itself executes no instruction that traps.
 pub fn set_instruction_traps(traps: InstructionTraps) {
     static TRAPS_CPUID: AtomicBool = AtomicBool::new(false);
-    static TRAPS_RDTSC: AtomicBool = AtomicBool::new(false);
     if TRAPS_CPUID.load(Relaxed) != traps.cpuid {
         TRAPS_CPUID.store(traps.cpuid, Relaxed);
         // SAFETY: The call takes no pointer. It fails on a host without cpuid faulting, whose
@@ -110,7 +116,7 @@ pub fn get_resident_bytes() -> u64 {
 }
 
 /// Returns the CPU time of the calling thread. It differs between replicas.
-pub fn get_cpu_nanoseconds() -> u64 {
+pub(super) fn get_cpu_nanoseconds() -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: The pointer addresses a live local. The raw syscall avoids the vDSO, which may use `rdtsc`.
     let result =

@@ -9,8 +9,7 @@ use understudy_kernel::{Errno, MappableFile};
 
 use crate::executor::Executor;
 use crate::memory::{
-    EXECUTABLE_BASE, GUEST_START, MAPPING_END, PAGE_BYTES, Protection, Region, RegionKind,
-    align_down, align_up,
+    EXECUTABLE_BASE, GUEST_START, PAGE_BYTES, Protection, Region, RegionKind, align_down, align_up,
 };
 
 const NOT_EXECUTABLE: Errno = Errno(libc::ENOEXEC);
@@ -129,13 +128,14 @@ impl ElfFile {
 
     /// Maps the file as the main program, and returns what to add to its link-time addresses.
     pub fn map_program(&self, executor: &mut Executor<'_>) -> Result<u64, Errno> {
-        self.map_segments(executor, EXECUTABLE_BASE)
+        self.map_segments(executor, executor.task.space.layout.get_executable_base())
     }
 
     /// Maps the file as the interpreter, and returns what to add to its link-time addresses.
     pub fn map_interpreter(&self, executor: &mut Executor<'_>) -> Result<u64, Errno> {
         let length = self.span.end + self.alignment - PAGE_BYTES;
-        let range = executor.memory.find_free_range(length, GUEST_START..MAPPING_END)?;
+        let bounds = GUEST_START..executor.task.space.layout.get_mapping_end();
+        let range = executor.memory.find_free_range(length, bounds)?;
         self.map_segments(executor, range.start)
     }
 

@@ -9,17 +9,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::identity::{HOME_DIRECTORY, USER_NAME};
+use understudy_kernel::identity::{HOME_DIRECTORY, HOST_NAME, USER_NAME};
 use understudy_kernel::{Errno, FileError, Guest, MappableFile};
+use understudy_protocol::agones::{GRPC_PORT, HTTP_PORT};
 use understudy_protocol::program::ProgramSpec;
 
 use self::elf::{ElfFile, PROGRAM_HEADER_BYTES};
 use self::stack::InitialStack;
-use crate::code::CodePatches;
 use crate::cpu::Context;
 use crate::executor::Executor;
-use crate::futex::Futexes;
-use crate::memory::{GUEST_START, Protection, Region, RegionKind, STACK_END, USER_END};
+use crate::memory::{Protection, Region, RegionKind};
+use crate::processes::StateChange;
 use crate::signals::ThreadSignals;
 use crate::timers::TimerId;
 
@@ -51,6 +51,15 @@ impl Command {
             // The .NET runtime would otherwise map its code twice, and a match cannot alias memory.
             ("DOTNET_EnableWriteXorExecute", "0"),
         ]);
+        if program.image.is_some() {
+            variables.remove("USER");
+            variables.insert("HOSTNAME", HOST_NAME);
+        }
+        let sdk_ports = [GRPC_PORT, HTTP_PORT].map(|port| port.to_string());
+        if program.agones.is_some() {
+            variables.insert("AGONES_SDK_GRPC_PORT", &sdk_ports[0]);
+            variables.insert("AGONES_SDK_HTTP_PORT", &sdk_ports[1]);
+        }
         variables.extend(program.environment.iter().map(|(name, value)| (&**name, &**value)));
         let arguments = [&program.program].into_iter().chain(&program.arguments);
         Self {
@@ -72,7 +81,7 @@ impl Command {
 }
 
 /// The layout of the loaded program.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Image {
     /// From the initial to the current program break.
     pub heap: Range<u64>,
@@ -153,8 +162,13 @@ impl Executor<'_> {
         if command.get_size() > MAX_COMMAND_BYTES {
             return Err(Errno(libc::E2BIG).into());
         }
-        if let Err(errno) = self.replace_image(&command, &program, interpreter.as_ref()) {
-            self.abort_loading(&format!("map {}", String::from_utf8_lossy(&path)), errno);
+        match self.replace_image(&command, &program, interpreter.as_ref()) {
+            Ok(()) => {}
+            Err(errno) if self.get_process_id() == self.task.first_process_id => {
+                self.abort_loading(&format!("map {}", String::from_utf8_lossy(&path)), errno)
+            }
+            // The old program is gone, so Linux does the same.
+            Err(_) => self.exit_process(StateChange::Killed(libc::SIGSEGV as u8)),
         }
         Ok(())
     }
@@ -165,8 +179,17 @@ impl Executor<'_> {
         program: &ElfFile,
         interpreter: Option<&ElfFile>,
     ) -> Result<(), Errno> {
-        self.task.code = CodePatches::default();
-        self.unmap_range(GUEST_START..USER_END)?;
+        let mut signals = ThreadSignals::default();
+        let mut nice_value = 0;
+        if self.task.threads.has_runnable_thread() {
+            let keeps_nice_value = self.supports_child_processes();
+            let thread = self.task.threads.get_current_mut();
+            signals.mask = thread.signals.mask;
+            signals.pending = std::mem::take(&mut thread.signals.pending);
+            nice_value = if keeps_nice_value { thread.nice_value } else { 0 };
+        }
+        self.renew_space();
+        let layout = self.task.space.layout;
         vdso::map_vdso(self.memory, self.content, self.task.machine_version)?;
         let bias = program.map_program(self)?;
         let program_entry_point = bias.wrapping_add(program.entry_point);
@@ -182,7 +205,8 @@ impl Executor<'_> {
 
         let execute_bit = if program.has_executable_stack { libc::PROT_EXEC } else { 0 };
         let protection = Protection(Protection::READ_WRITE.0 | execute_bit);
-        let range = STACK_END - self.task.attributes.get_stack_bytes()..STACK_END;
+        let stack_end = layout.get_stack_end();
+        let range = stack_end - self.task.process.attributes.get_stack_bytes()..stack_end;
         self.map_region(Region::new(range, protection, RegionKind::Stack))?;
         let entries = [
             [libc::AT_PHDR, bias + program.program_header_address],
@@ -193,22 +217,31 @@ impl Executor<'_> {
         ];
         let mut random_bytes = [0; 16];
         self.fill_random(&mut random_bytes);
-        let stack = stack::write_initial_stack(self.memory, command, &entries, random_bytes)?;
+        let credentials = self.get_credentials().clone();
+        let stack = stack::write_initial_stack(
+            self.memory,
+            stack_end,
+            command,
+            &credentials,
+            &entries,
+            random_bytes,
+            self.task.machine_version,
+        )?;
 
-        let task = &mut *self.task;
-        let mut signals = ThreadSignals::default();
-        if task.threads.has_runnable_thread() {
-            let old_signals = &mut task.threads.get_current_mut().signals;
-            signals.mask = old_signals.mask;
-            signals.pending = std::mem::take(&mut old_signals.pending);
-        }
-        let context = Context::new(entry_point, stack.stack_pointer);
-        task.threads.reset_threads(context, signals, get_thread_name(&command.path));
-        task.futexes = Futexes::default();
-        task.signals.reset_handlers();
-        task.timers.table.retain(|id, _| matches!(id, TimerId::Interval(_)));
-        let heap_start = bias + program.span.end;
-        task.image = Image { heap: heap_start..heap_start, stack };
+        self.remove_own_threads();
+        self.release_vfork_caller();
+        // Loading takes about as long as a slice, so the step may end for the tick of another process.
+        self.slice_count += u64::from(self.task.threads.get_thread_count() > 0);
+        let (id, task) = (self.get_process_id(), &mut *self.task);
+        let (context, name) =
+            (Context::new(entry_point, stack.stack_pointer), get_thread_name(&command.path));
+        task.threads.reset_if_empty();
+        task.threads.insert_thread((id, id), context, signals, name).nice_value = nice_value;
+        (task.process.has_executed, task.process.exit_signal) = (true, libc::SIGCHLD);
+        task.process.signals.reset_handlers();
+        task.process.timers.table.retain(|id, _| matches!(id, TimerId::Interval(_)));
+        let heap_start = layout.get_heap_start(bias + program.span.end);
+        task.space.image = Image { heap: heap_start..heap_start, stack };
         Ok(())
     }
 

@@ -3,19 +3,19 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::Errno;
-use understudy_kernel::identity::{GROUP_ID, USER_ID};
+use understudy_kernel::{Credentials, Errno};
+use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
 use super::Command;
 use crate::cpu::HWCAP2_FSGSBASE;
 use crate::cpu::cpuid::LEAF_1_EDX;
-use crate::memory::{AddressSpace, PAGE_BYTES, STACK_END, VDSO_START};
-use crate::signals::SIGNAL_FRAME_BYTES;
+use crate::memory::{AddressSpace, PAGE_BYTES, VDSO_START};
+use crate::signals::get_min_signal_stack_bytes;
 use crate::syscalls::CLOCK_TICKS_PER_SECOND;
 
 /// Where the parts of the initial stack are.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct InitialStack {
     pub stack_pointer: u64,
     pub arguments: Range<u64>,
@@ -52,29 +52,32 @@ impl StackWriter<'_> {
     }
 }
 
-/// Fills the mapped stack. `image_entries` are the auxiliary entries that describe the executable.
+/// Fills the mapped stack that ends at `end`. `image_entries` are the auxiliary entries that describe the executable.
 pub fn write_initial_stack(
     memory: &mut AddressSpace,
+    end: u64,
     command: &Command,
+    credentials: &Credentials,
     image_entries: &[[u64; 2]],
     random_bytes: [u8; 16],
+    version: MachineVersion,
 ) -> Result<InitialStack, Errno> {
-    let mut writer = StackWriter { memory, position: STACK_END - 8 };
+    let mut writer = StackWriter { memory, position: end - 8 };
     let path_address = writer.push_string(&command.path)?;
     let (environment, variable_addresses) = writer.push_strings(&command.environment)?;
     let (arguments, argument_addresses) = writer.push_strings(&command.arguments)?;
     let machine_entries = [
         [libc::AT_SYSINFO_EHDR, VDSO_START],
-        [libc::AT_MINSIGSTKSZ, SIGNAL_FRAME_BYTES],
+        [libc::AT_MINSIGSTKSZ, get_min_signal_stack_bytes(version)],
         [libc::AT_HWCAP, LEAF_1_EDX.into()],
         [libc::AT_HWCAP2, HWCAP2_FSGSBASE],
         [libc::AT_PAGESZ, PAGE_BYTES],
         [libc::AT_CLKTCK, CLOCK_TICKS_PER_SECOND],
         [libc::AT_FLAGS, 0],
-        [libc::AT_UID, USER_ID.into()],
-        [libc::AT_EUID, USER_ID.into()],
-        [libc::AT_GID, GROUP_ID.into()],
-        [libc::AT_EGID, GROUP_ID.into()],
+        [libc::AT_UID, credentials.user_ids.real.into()],
+        [libc::AT_EUID, credentials.user_ids.effective.into()],
+        [libc::AT_GID, credentials.group_ids.real.into()],
+        [libc::AT_EGID, credentials.group_ids.effective.into()],
         [libc::AT_SECURE, 0],
         [libc::AT_EXECFN, path_address],
         [libc::AT_PLATFORM, writer.push_string(b"x86_64")?],

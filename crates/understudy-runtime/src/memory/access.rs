@@ -86,6 +86,14 @@ impl AddressSpace {
         self.get_bytes(address, length)
     }
 
+    /// Returns whether `address` is in an executable region.
+    pub fn is_executable(&self, address: u64) -> bool {
+        self.code_cache.contains_address(address)
+            || (self.find_region(address).filter(|region| region.protection.is_executable()))
+                .inspect(|region| self.code_cache.add_region(region))
+                .is_some()
+    }
+
     /// Fills `buffer` from the mapped range at `address`, whatever its protection.
     pub fn force_read(&mut self, address: u64, buffer: &mut [u8]) {
         match self.get_bytes(address, buffer.len()) {

@@ -29,6 +29,12 @@ impl AccessCache {
         })
     }
 
+    /// Returns whether `address` is in a region of the cache.
+    #[inline]
+    pub(super) fn contains_address(&self, address: u64) -> bool {
+        self.0.iter().map(Cell::get).any(|entry| (entry.start..entry.end).contains(&address))
+    }
+
     /// Adds the readable `region` in place of the oldest entry.
     pub(super) fn add_region(&self, region: &Region) {
         let is_writable = region.protection.is_writable();

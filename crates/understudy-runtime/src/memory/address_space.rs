@@ -1,7 +1,7 @@
 //! The table of regions and the operations that change it.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use understudy_protocol::log::MachineVersion;
 use super::access_cache::AccessCache;
 use super::resident::ResidentCheck;
 use super::store::Store;
-use super::{Backing, ContentSource, Protection, Region, host};
+use super::{Backing, ContentSource, Protection, Region, SpaceId, host};
 
 /// The bound on the table. It leaves half of the default `vm.max_map_count` unused, so that the
 /// guest gets `ENOMEM` from the runtime, at the same call on every host.
@@ -19,7 +19,7 @@ const MAX_REGION_COUNT: usize = 32_768;
 /// Resizing a mapped file splits regions and cannot fail. Beyond this count it ends the match.
 const MAX_SPLIT_REGION_COUNT: usize = MAX_REGION_COUNT / 2 * 3;
 
-/// The regions of the guest. Every region is mapped on the host with its protection.
+/// The regions of all processes, by host address. Every region is mapped on the host with its protection.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct AddressSpace {
     /// Disjoint regions by start address.
@@ -29,8 +29,13 @@ pub struct AddressSpace {
     /// Whether a forced write splits a region, as it does before machine version 3.
     splits_written_regions: bool,
     pub(super) store: Store,
+    /// The spaces that may have parked regions.
+    pub(super) parked_space_ids: BTreeSet<SpaceId>,
     #[serde(skip)]
     pub(super) access_cache: AccessCache,
+    /// The same for executable regions.
+    #[serde(skip)]
+    pub(super) code_cache: AccessCache,
     #[serde(skip)]
     pub(super) resident_check: ResidentCheck,
     #[serde(skip)]
@@ -270,7 +275,7 @@ impl AddressSpace {
         }
         let start = self.iterate_overlapping(range.clone()).next()?.start;
         let mut region = self.regions.remove(&start)?;
-        self.access_cache = AccessCache::default();
+        (self.access_cache, self.code_cache) = Default::default();
         if region.start < range.start {
             let tail = region.split_off(range.start);
             self.regions.insert(start, std::mem::replace(&mut region, tail));

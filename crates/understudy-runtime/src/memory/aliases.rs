@@ -114,6 +114,12 @@ impl AddressSpace {
         Ok(offset)
     }
 
+    /// Returns the offset in the memory file of the byte at `address`, if that has aliases.
+    pub fn find_alias_offset(&self, address: u64) -> Option<u64> {
+        let region = self.find_region(address)?;
+        Some(region.alias_offset? + (address - region.start))
+    }
+
     /// Returns the ranges of the memory file that `range` maps.
     pub(super) fn list_shared_offsets(&self, range: Range<u64>) -> Vec<Range<u64>> {
         let regions = self.iterate_overlapping(range.clone());

@@ -18,6 +18,8 @@ use crate::snapshot::Replica;
 /// `MAP_NORESERVE` keeps the overcommit heuristic of the host from refusing a mapping.
 const MAPPING_FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
 
+pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
+
 /// The calls that may have split host mappings since they were last counted.
 static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -99,6 +101,26 @@ pub fn discard_range(range: Range<u64>) {
     // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
     let result = unsafe { libc::madvise(address, length, libc::MADV_DONTNEED) };
     expect_success(result == 0, "madvise", &range);
+}
+
+/// Takes the page faults of `bytes` ahead of a write, in one call.
+pub fn populate_pages(bytes: &mut [u8]) {
+    // SAFETY: The advice changes no content. If it fails, the write takes the faults.
+    unsafe { libc::madvise(bytes.as_mut_ptr().cast(), bytes.len(), libc::MADV_POPULATE_WRITE) };
+}
+
+/// Gives the writable, anonymous and untouched `range` of [`HUGE_PAGE_BYTES`] one huge page, if the host has one.
+/// Later faults get small pages, so that the resident memory follows what the program touches.
+pub fn populate_huge_page(range: Range<u64>) {
+    code_watch::release_range(range.clone());
+    let (address, length) = check_range(&range);
+    // SAFETY: `check_range` confines the calls to the guest range, and no advice changes its content.
+    unsafe {
+        if libc::madvise(address, length, libc::MADV_HUGEPAGE) == 0 {
+            libc::madvise(address, PAGE_BYTES as usize, libc::MADV_POPULATE_WRITE);
+            libc::madvise(address, length, libc::MADV_NOHUGEPAGE);
+        }
+    }
 }
 
 /// Moves the pages of the mapped `range` to `destination`, which does not overlap it.

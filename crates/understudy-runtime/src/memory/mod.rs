@@ -13,13 +13,15 @@ pub mod host;
 mod region;
 mod resident;
 mod retained;
+mod spaces;
 mod store;
 
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 pub use address_space::AddressSpace;
 use memmap2::{Mmap, MmapOptions};
-pub use region::{Backing, Protection, Region, RegionKind};
+pub use region::{Backing, Inheritance, MATCH_SPACE_ID, Protection, Region, RegionKind, SpaceId};
 pub use resident::use_replay_allowance;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
@@ -32,6 +34,8 @@ pub const GUEST_START: u64 = understudy_channel::control::GUEST_PAGES.start * PA
 pub const EXECUTABLE_BASE: u64 = 0x0555_5555_4000;
 /// Mappings without a usable hint are placed downwards from this address.
 pub const MAPPING_END: u64 = 0x1e00_0000_0000;
+/// Holds the regions that are not at their guest addresses. No process can map it once there has been a second.
+pub const PARKING_RANGE: Range<u64> = 0x1e01_0000_0000..0x1efe_0000_0000;
 /// The end of the stack of the main thread.
 pub const STACK_END: u64 = 0x1eff_ffff_f000;
 /// The end of the range that the syscalls of the guest can map, unmap and protect.

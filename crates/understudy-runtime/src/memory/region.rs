@@ -74,6 +74,23 @@ pub enum RegionKind {
     Stub,
 }
 
+/// The id of the memory of a process.
+pub type SpaceId = u32;
+
+/// The owner of the vDSO and the store, which belong to no process.
+pub const MATCH_SPACE_ID: SpaceId = 0;
+
+/// What the child of a `fork` gets of a region.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inheritance {
+    /// The same content.
+    Copy,
+    /// Nothing, after `MADV_DONTFORK`.
+    Omit,
+    /// Zeros, after `MADV_WIPEONFORK`.
+    Wipe,
+}
+
 /// A page-aligned, non-empty range of the guest's address space.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Region {
@@ -94,6 +111,12 @@ pub struct Region {
     pub deferred_protection: Option<Protection>,
     /// For anonymous pages that have aliases: the offset of the first one in the shared memory.
     pub alias_offset: Option<u64>,
+    /// The owner.
+    pub space_id: SpaceId,
+    /// `start` minus the address that the owner uses, modulo 2^64. It is 0 unless the region is parked.
+    pub parking_offset: u64,
+    /// What a child gets.
+    pub inheritance: Inheritance,
 }
 
 impl Region {
@@ -108,6 +131,9 @@ impl Region {
             kind,
             deferred_protection: None,
             alias_offset: None,
+            space_id: MATCH_SPACE_ID,
+            parking_offset: 0,
+            inheritance: Inheritance::Copy,
         }
     }
 
@@ -131,6 +157,18 @@ impl Region {
     /// Returns the addresses of the region.
     pub fn get_range(&self) -> Range<u64> {
         self.start..self.end
+    }
+
+    /// Returns the addresses of the region while it is resident.
+    pub fn get_guest_range(&self) -> Range<u64> {
+        self.start.wrapping_sub(self.parking_offset)..self.end.wrapping_sub(self.parking_offset)
+    }
+
+    /// Adds `distance`, modulo 2^64, to the host addresses, and keeps the guest addresses.
+    pub(super) fn shift_on_host(&mut self, distance: u64) {
+        for value in [&mut self.start, &mut self.end, &mut self.parking_offset] {
+            *value = value.wrapping_add(distance);
+        }
     }
 
     /// Returns the length that counts against the memory limit.
@@ -167,6 +205,8 @@ impl Region {
         };
         is_backing_continued
             && self.end == next.start
+            && (self.space_id, self.parking_offset, self.inheritance)
+                == (next.space_id, next.parking_offset, next.inheritance)
             && self.deferred_protection == next.deferred_protection
             && self.alias_offset.map(|offset| offset + (self.end - self.start)) == next.alias_offset
             && (self.protection, self.was_writable, self.kind)

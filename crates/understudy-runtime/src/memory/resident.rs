@@ -51,13 +51,19 @@ impl AddressSpace {
 
     /// Counts a copy of `length` bytes by a syscall. Beyond the memory limit it returns `EFAULT`,
     /// which ends the syscall; see [`Self::take_limit_violation`].
-    #[inline]
+    #[inline(always)]
     pub fn record_copy(&mut self, length: usize) -> Result<(), Errno> {
         self.resident_check.unchecked_bytes += length;
         if self.resident_check.unchecked_bytes >= CHECK_INTERVAL_BYTES {
-            self.resident_check.violation = self.check_resident_memory().err();
-            self.resident_check.unchecked_bytes = 0;
+            self.check_copied_bytes();
         }
         if self.resident_check.violation.is_some() { Err(Errno(libc::EFAULT)) } else { Ok(()) }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn check_copied_bytes(&mut self) {
+        self.resident_check.violation = self.check_resident_memory().err();
+        self.resident_check.unchecked_bytes = 0;
     }
 }

@@ -1,7 +1,6 @@
 //! The generation and delivery of signals.
 
 use understudy_kernel::{Errno, ThreadId};
-use understudy_protocol::program::ExitStatus;
 
 use super::{SignalAction, SignalRecord, frame, get_signal_bit};
 use crate::cpu::Fault;
@@ -18,21 +17,24 @@ fn get_accepted_signals(thread: &Thread) -> u64 {
 }
 
 impl Executor<'_> {
-    /// Makes `record` pending for `thread`, or for the process, and wakes a thread that accepts it.
+    /// Makes `record` pending for `thread`, or for the selected process, and wakes a thread that accepts it.
     pub fn send_signal(
         &mut self,
         record: SignalRecord,
         thread: Option<ThreadId>,
     ) -> Result<(), Errno> {
         let bit = get_signal_bit(record.number);
-        let task = &mut *self.task;
+        let (process_id, task) = (self.get_process_id(), &mut *self.task);
         if let Some(id) = thread {
             task.threads.find_thread(id).ok_or(Errno(libc::ESRCH))?;
         }
         let receivers = || {
-            task.threads.iterate_threads().filter(|other| thread.is_none_or(|id| id == other.id))
+            task.threads
+                .iterate_process_threads(process_id)
+                .filter(|other| thread.is_none_or(|id| id == other.id))
         };
-        let is_ignored = task.signals.get_action(record.number).ignores_signal(record.number);
+        let is_ignored =
+            task.process.signals.get_action(record.number).ignores_signal(record.number);
         if is_ignored && receivers().next().is_none_or(|first| first.signals.mask & bit == 0) {
             return Ok(());
         }
@@ -40,7 +42,7 @@ impl Executor<'_> {
         let receiver = receiver.map(|thread| thread.id);
         match thread.and_then(|id| task.threads.find_thread(id)) {
             Some(thread) => thread.signals.pending.push_signal(record)?,
-            None => task.signals.pending.push_signal(record)?,
+            None => task.process.signals.pending.push_signal(record)?,
         }
         match receiver {
             Some(id) => task.threads.wake_thread(id),
@@ -49,32 +51,30 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Returns whether `signal`, sent to `thread` or else to the process, has a receiver that it terminates.
-    pub fn is_signal_fatal(&self, signal: i32, thread: Option<ThreadId>) -> bool {
-        let action = self.task.signals.get_action(signal);
+    /// Returns the receiver of `signal`, sent to `thread` or else to the process, if it terminates that one.
+    pub fn find_fatal_receiver(&self, signal: i32, thread: Option<ThreadId>) -> Option<ThreadId> {
+        let action = self.task.process.signals.get_action(signal);
         let bit = get_signal_bit(signal);
-        let receiver = self.task.threads.iterate_threads().find(|other| {
+        let receiver = self.iterate_own_threads().find(|other| {
             thread.is_none_or(|id| id == other.id) && get_accepted_signals(other) & bit != 0
         });
         // A receiver that blocks the signal waits for it in `sigtimedwait`.
-        !action.has_handler()
-            && !action.ignores_signal(signal)
-            && receiver.is_some_and(|receiver| receiver.signals.mask & bit == 0)
+        let is_fatal = !action.has_handler() && !action.ignores_signal(signal);
+        receiver.filter(|it| is_fatal && it.signals.mask & bit == 0).map(|it| it.id)
     }
 
     /// Wakes other threads for the signals of the process that the current thread will not take.
     pub fn forward_process_signals(&mut self) {
-        let mut pending = self.task.signals.pending.get_mask();
+        let mut pending = self.task.process.signals.pending.get_mask();
         while pending != 0 {
-            let threads = &mut self.task.threads;
-            let Some((id, accepted)) = threads
-                .iterate_threads()
+            let Some((id, accepted)) = self
+                .iterate_own_threads()
                 .map(|thread| (thread.id, get_accepted_signals(thread)))
                 .find(|(_, accepted)| accepted & pending != 0)
             else {
                 return;
             };
-            threads.wake_thread(id);
+            self.task.threads.wake_thread(id);
             pending &= !accepted;
         }
     }
@@ -82,17 +82,16 @@ impl Executor<'_> {
     /// Returns the signals that are pending for the process or the current thread.
     pub fn get_pending_mask(&self) -> u64 {
         let thread = self.task.threads.get_current();
-        thread.signals.pending.get_mask() | self.task.signals.pending.get_mask()
+        thread.signals.pending.get_mask() | self.task.process.signals.pending.get_mask()
     }
 
     /// Returns the pending signals that the current thread must act on. As on Linux, a signal of the
     /// process belongs to the first thread that accepts it, so the main thread gets it if it can.
     fn get_deliverable_mask(&self) -> u64 {
         let thread = self.task.threads.get_current();
-        let mut shared = self.task.signals.pending.get_mask();
+        let mut shared = self.task.process.signals.pending.get_mask();
         if shared != 0 {
-            let earlier =
-                self.task.threads.iterate_threads().take_while(|other| other.id != thread.id);
+            let earlier = self.iterate_own_threads().take_while(|other| other.id != thread.id);
             shared &= !earlier.fold(0, |mask, other| mask | get_accepted_signals(other));
         }
         (shared | thread.signals.pending.get_mask()) & !thread.signals.mask
@@ -102,19 +101,20 @@ impl Executor<'_> {
     pub fn pop_signal(&mut self, mask: u64) -> Option<SignalRecord> {
         let thread = self.task.threads.get_current_mut();
         let record = thread.signals.pending.pop_signal(mask);
-        let record = record.or_else(|| self.task.signals.pending.pop_signal(mask))?;
+        let record = record.or_else(|| self.task.process.signals.pending.pop_signal(mask))?;
         if let Some((id, overrun_count)) = record.get_timer()
-            && let Some(timer) = self.task.timers.table.get_mut(&TimerId::Posix(id))
+            && let Some(timer) = self.task.process.timers.table.get_mut(&TimerId::Posix(id))
         {
             timer.overrun_count = overrun_count;
         }
         Some(record)
     }
 
-    /// Discards the pending signals that satisfy `predicate` from every queue.
+    /// Discards the pending signals that satisfy `predicate` from every queue of the selected process.
     pub fn discard_signals(&mut self, predicate: impl Fn(&SignalRecord) -> bool) {
-        self.task.signals.pending.discard_signals(&predicate);
-        for thread in self.task.threads.iterate_threads_mut() {
+        self.task.process.signals.pending.discard_signals(&predicate);
+        let id = self.get_process_id();
+        for thread in self.task.threads.iterate_threads_mut().filter(|it| it.process_id == id) {
             thread.signals.pending.discard_signals(&predicate);
         }
     }
@@ -127,7 +127,7 @@ impl Executor<'_> {
                 return None;
             }
             let signal = unblocked.trailing_zeros() as i32 + 1;
-            let action = self.task.signals.get_action(signal);
+            let action = self.task.process.signals.get_action(signal);
             if !action.ignores_signal(signal) {
                 return Some(action);
             }
@@ -135,26 +135,32 @@ impl Executor<'_> {
         }
     }
 
-    /// Acts on every signal that is pending and unblocked for the current thread.
-    pub fn deliver_signals(&mut self) {
-        while self.task.exit_status.is_none() {
+    /// Acts on every signal that is pending and unblocked for the current thread. Returns false if one ends its process.
+    pub fn deliver_signals(&mut self) -> bool {
+        let id = self.get_process_id();
+        loop {
             let mask = self.get_deliverable_mask();
             match (mask != 0).then(|| self.pop_signal(mask)).flatten() {
-                Some(record) => self.deliver_signal(record, None),
+                Some(record) => {
+                    self.deliver_signal(record, None);
+                    if !self.is_process_alive(id) {
+                        return false;
+                    }
+                }
                 None if self.task.threads.get_current_mut().signals.restore_mask() => {}
-                None => return,
+                None => return true,
             }
         }
     }
 
     /// Delivers the signal of a fault of the current thread. It cannot be blocked or ignored.
     pub fn deliver_fault(&mut self, fault: Fault) {
-        let mask = self.task.threads.get_current().signals.mask;
-        let is_blocked = mask & get_signal_bit(fault.signal) != 0;
-        if is_blocked || !self.task.signals.get_action(fault.signal).has_handler() {
-            return self.exit_process(ExitStatus::Signaled(fault.signal as u8));
-        }
         let record = SignalRecord::new(fault.signal, fault.code, fault.address, 0);
+        let thread = self.task.threads.get_current();
+        let is_blocked = thread.signals.mask & get_signal_bit(fault.signal) != 0;
+        if is_blocked || !self.task.process.signals.get_action(fault.signal).has_handler() {
+            return self.terminate_process(record, thread.id);
+        }
         self.deliver_signal(record, Some(&fault));
     }
 
@@ -167,16 +173,17 @@ impl Executor<'_> {
     }
 
     fn deliver_signal(&mut self, record: SignalRecord, fault: Option<&Fault>) {
-        let action = self.task.signals.get_action(record.number);
+        let action = self.task.process.signals.get_action(record.number);
         if action.ignores_signal(record.number) {
             return;
         }
+        let thread_id = self.task.threads.get_current().id;
         if !action.has_handler() {
-            return self.exit_process(ExitStatus::Signaled(record.number as u8));
+            return self.terminate_process(record, thread_id);
         }
         if action.has_flag(libc::SA_RESETHAND) {
             let handler = libc::SIG_DFL as u64;
-            self.task.signals.set_action(record.number, SignalAction { handler, ..action });
+            self.task.process.signals.set_action(record.number, SignalAction { handler, ..action });
         }
         let thread = self.task.threads.get_current_mut();
         thread.spin_length = None;
@@ -187,9 +194,7 @@ impl Executor<'_> {
                 thread.signals.set_mask(thread.signals.mask | action.mask | own_bit);
                 self.forward_process_signals();
             }
-            Err(_) if record.number == libc::SIGSEGV => {
-                self.exit_process(ExitStatus::Signaled(libc::SIGSEGV as u8));
-            }
+            Err(_) if record.number == libc::SIGSEGV => self.terminate_process(record, thread_id),
             Err(_) => self.report_bad_frame(),
         }
     }

@@ -4,6 +4,7 @@ use std::mem::offset_of;
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::Errno;
+use understudy_protocol::log::MachineVersion;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{SignalAction, SignalRecord};
@@ -12,8 +13,8 @@ use crate::cpu::{EXTENDED_STATE_BYTES, ExtendedState, Fault, Registers};
 use crate::memory::AddressSpace;
 use crate::threads::Thread;
 
-/// A bound on the stack that one frame takes, for `AT_MINSIGSTKSZ`.
-pub const SIGNAL_FRAME_BYTES: u64 = (size_of::<Frame>() + size_of::<VectorFrame>() + 128) as u64;
+/// A bound on the stack that one frame takes.
+const SIGNAL_FRAME_BYTES: u64 = (size_of::<Frame>() + size_of::<VectorFrame>() + 128) as u64;
 
 const RED_ZONE_BYTES: u64 = 128;
 const MIN_ALTERNATE_STACK_BYTES: u64 = 2_048;
@@ -26,6 +27,13 @@ const XSTATE_START_MAGIC: u32 = 0x4650_5853;
 const XSTATE_END_MAGIC: u32 = 0x4650_5845;
 /// The offset of `struct _fpx_sw_bytes` in the XSAVE area.
 const XSTATE_DESCRIPTION_OFFSET: usize = 464;
+
+/// Returns `AT_MINSIGSTKSZ`. As on Linux, it covers the XSAVE area that `cpuid` reports, which is larger than that of a
+/// frame on a host with AMX. Lazy binding in a handler puts such an area on the alternate stack.
+pub fn get_min_signal_stack_bytes(version: MachineVersion) -> u64 {
+    let excess = u64::from(get_host_cpu().xsave_bytes).saturating_sub(EXTENDED_STATE_BYTES as u64);
+    SIGNAL_FRAME_BYTES + if version >= MachineVersion::Fourth { excess } else { 0 }
+}
 
 /// `stack_t`. A size of 0 means that the stack is disabled.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, FromBytes, IntoBytes, Immutable)]

@@ -5,10 +5,9 @@ mod frame;
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::Errno;
-use understudy_kernel::identity::{PROCESS_ID, USER_ID};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub use frame::{AlternateStack, SIGNAL_FRAME_BYTES};
+pub use frame::{AlternateStack, get_min_signal_stack_bytes};
 
 /// The highest signal number.
 pub const MAX_SIGNAL: i32 = 64;
@@ -34,17 +33,13 @@ pub struct SignalRecord {
     padding: i32,
     /// `si_pid` and `si_uid`, or `si_timerid` and `si_overrun`, or `si_addr`.
     pub source: u64,
+    /// `si_value`, or `si_status`.
     pub value: u64,
 }
 
 impl SignalRecord {
     pub fn new(number: i32, code: i32, source: u64, value: u64) -> Self {
         Self { number, error_number: 0, code, padding: 0, source, value }
-    }
-
-    /// Creates a signal that the process sends to itself.
-    pub fn from_process(number: i32, code: i32) -> Self {
-        Self::new(number, code, u64::from(USER_ID) << 32 | u64::from(PROCESS_ID), 0)
     }
 
     /// Returns the id and the overrun count, if this is the signal of a POSIX timer.
@@ -88,7 +83,7 @@ impl SignalAction {
         self.handler > libc::SIG_IGN as u64
     }
 
-    /// Returns whether `signal` has no effect. A match has no job control, so it never stops.
+    /// Returns whether `signal` has no effect. A signal that stops a process does so when it is sent.
     pub fn ignores_signal(&self, signal: i32) -> bool {
         use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
         match self.handler as usize {
@@ -189,6 +184,11 @@ impl Default for ProcessSignals {
 }
 
 impl ProcessSignals {
+    /// Returns the state of a child, which has no pending signal.
+    pub fn copy_actions(&self) -> Self {
+        Self { actions: self.actions.clone(), pending: SignalQueue::default() }
+    }
+
     pub fn get_action(&self, signal: i32) -> SignalAction {
         self.actions[signal as usize - 1]
     }

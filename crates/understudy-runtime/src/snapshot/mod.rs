@@ -6,6 +6,7 @@
 
 mod description;
 mod export;
+mod huge_pages;
 mod layout;
 mod page_index;
 mod pages;
@@ -23,6 +24,7 @@ use understudy_channel::control::{
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 
 use self::page_index::{ALL_PAGES, PageIndex, Tracking};
+pub use self::pages::{PageAccess, get_region_pages};
 use self::target::Spare;
 pub use self::tracker::{TRACKER_IOCTLS, list_private_pages};
 use crate::content::ContentFiles;
@@ -136,7 +138,7 @@ impl Replica {
                 Ok(Reply::Done)
             }
             ControlRequest::IndexPages(pages) => {
-                self.mode.get_spare()?.index_pages(index, pages)?;
+                self.mode.get_spare()?.index_written_pages(index, pages)?;
                 Ok(Reply::Done)
             }
             ControlRequest::FinishLoad => {

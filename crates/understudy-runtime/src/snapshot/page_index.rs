@@ -12,9 +12,9 @@ use understudy_channel::manifest::{hash_page, push_page_index};
 use understudy_protocol::prefetch::prefetch_value;
 
 use super::layout::host_mappings::open_maps_file;
-use super::pages::{PageAccess, get_region_pages, iterate_overlaps};
+use super::pages::{PageAccess, convert_to_addresses, get_region_pages, iterate_overlaps};
 use super::tracker::{PageRun, WriteTracker};
-use crate::memory::{Backing, Region, aliases};
+use crate::memory::{Backing, Region, aliases, host};
 
 /// Every page index.
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
@@ -26,7 +26,7 @@ const CHANGE_COUNT_MASK: u64 = 3;
 /// The count at which a page is hot. A region of activity that moves on changes a page at two visits.
 const HOT_CHANGE_COUNT: u64 = 3;
 
-/// The entry of a resident page of zeros that has been protected.
+/// The entry of a resident page of zeros that has been protected. It is freed if its next visit finds it clean.
 const PROTECTED_ZERO_ENTRY: u64 = 1;
 /// The pages of zeros that one visit protects for the first time. A digest does not count such pages,
 /// so without a bound the next step could take a fault on every one.
@@ -150,6 +150,11 @@ impl PageIndex {
                     self.remove_entries(next_page..run.pages.start);
                     let mut stable_pages = Vec::new();
                     let flow = self.visit_run(region, &run, &mut stable_pages, &mut visitor);
+                    if tracking == Tracking::ProtectStable && run.is_clean() && !is_file {
+                        self.free_zero_pages(
+                            run.pages.start..flow.break_value().unwrap_or(run.pages.end),
+                        );
+                    }
                     if tracking == Tracking::ProtectAll && !run.is_clean() {
                         let end_page = flow.break_value().unwrap_or(run.pages.end);
                         stable_pages.clear();
@@ -232,6 +237,23 @@ impl PageIndex {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    /// Frees the pages of zeros among the clean anonymous `pages`. A program that clears a large heap at its
+    /// start would otherwise keep it resident in every replica.
+    fn free_zero_pages(&mut self, pages: Range<u64>) {
+        let mut zero_pages = Vec::new();
+        let blocks = pages.start / BLOCK_PAGES..pages.end.div_ceil(BLOCK_PAGES);
+        for (&block, entries) in self.blocks.range(blocks) {
+            let is_zero =
+                |index: &u64| entries[(index % BLOCK_PAGES) as usize] == PROTECTED_ZERO_ENTRY;
+            (clip_to_block(&pages, block).filter(is_zero))
+                .for_each(|index| push_page_index(&mut zero_pages, index));
+        }
+        for pages in zero_pages {
+            host::discard_range(convert_to_addresses(&pages));
+            self.remove_entries(pages);
+        }
     }
 
     fn remove_entries(&mut self, pages: Range<u64>) {

@@ -8,6 +8,7 @@ use understudy_channel::control::{ChunkHeader, MAX_CHUNK_PAYLOAD_BYTES, read_pay
 use understudy_channel::manifest::{HeldPage, Manifest};
 
 use super::description::{Description, SnapshotState, decode_description};
+use super::huge_pages::HugePageAllocator;
 use super::layout::{change_layout, validate_layout};
 use super::list_regions;
 use super::page_index::{ALL_PAGES, PageIndex, Tracking};
@@ -26,13 +27,19 @@ pub struct Spare {
     partial_description: Vec<u8>,
     /// The snapshot whose pages are arriving.
     snapshot: Option<SnapshotState<Box<Process>>>,
+    huge_pages: HugePageAllocator,
 }
 
 impl Spare {
     /// Takes over the `regions` of a process that will not run again.
     pub fn new(mut regions: Vec<Region>) -> Self {
         aliases::separate_aliases(&mut regions);
-        Self { regions, partial_description: Vec::new(), snapshot: None }
+        Self {
+            regions,
+            partial_description: Vec::new(),
+            snapshot: None,
+            huge_pages: HugePageAllocator::default(),
+        }
     }
 
     /// Abandons any load in progress, and lists the pages as they are now.
@@ -78,11 +85,27 @@ impl Spare {
         }
     }
 
-    /// Hashes the new and changed ones of `pages`. Doing so while they are in the CPU cache takes
-    /// that work off later requests.
-    pub fn index_pages(&self, index: &mut PageIndex, pages: Range<u64>) -> io::Result<()> {
-        let visitor = |_| ControlFlow::Continue(());
-        index.visit_pages(&self.regions, pages, Tracking::ProtectStable, visitor).map(drop)
+    /// Hashes the `pages` that the agent has just written, and prepares for those that it will write next.
+    pub fn index_written_pages(
+        &mut self,
+        index: &mut PageIndex,
+        pages: Range<u64>,
+    ) -> io::Result<()> {
+        let stored_run = self.index_pages(index, pages)?;
+        self.huge_pages.allocate_after(&self.regions, stored_run)
+    }
+
+    /// Hashes the new and changed ones of `pages`, and returns the last run of such stored pages. Doing so
+    /// while they are in the CPU cache takes that work off later requests.
+    fn index_pages(&self, index: &mut PageIndex, pages: Range<u64>) -> io::Result<Range<u64>> {
+        let mut run = 0..0;
+        index.visit_pages(&self.regions, pages, Tracking::ProtectStable, |page| {
+            if page.was_read && page.hash.is_some() {
+                run = if run.end == page.index { run.start } else { page.index }..page.index + 1;
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(run)
     }
 
     /// Returns the snapshot if the pages are exactly those that its source had.
@@ -155,10 +178,7 @@ impl Spare {
                 index.get_tracker().unprotect_pages(&pages);
             } else {
                 has_new_pages = true;
-                // SAFETY: the advice only takes the page faults of `bytes` ahead of time.
-                unsafe {
-                    libc::madvise(bytes.as_mut_ptr().cast(), bytes.len(), libc::MADV_POPULATE_WRITE)
-                };
+                host::populate_pages(bytes);
             }
             payload.read_exact(bytes)?;
             next_page = pages.end;
@@ -168,6 +188,6 @@ impl Spare {
                 "pages {range:x?} exceed the layout or the payload"
             )));
         }
-        if has_new_pages { self.index_pages(index, range) } else { Ok(()) }
+        if has_new_pages { self.index_pages(index, range).map(drop) } else { Ok(()) }
     }
 }

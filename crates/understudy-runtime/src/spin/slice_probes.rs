@@ -41,6 +41,11 @@ fn hash_vectors_and_stack(context: &mut Context, memory: &AddressSpace) -> u64 {
     XxHash3_64::oneshot_with_seed(seed, stack.unwrap_or_default())
 }
 
+/// Calls `run_thread` again after each tick of the CPU timer. Returns any other exit as an error.
+fn run_to_stop(run_thread: impl FnMut() -> Option<Exit>) -> Result<(), Exit> {
+    std::iter::from_fn(run_thread).find(|exit| *exit != Exit::Tick).map_or(Ok(()), Err)
+}
+
 impl Executor<'_> {
     /// Returns why the current thread stops, which has used up its slice.
     pub fn probe_slice_end(&mut self) -> Stop {
@@ -72,18 +77,19 @@ impl Executor<'_> {
     fn detect_repeated_state(&mut self) -> Result<bool, Exit> {
         let context = &mut self.task.threads.get_current_mut().context;
         let (start, start_hash) = (context.registers, hash_vectors_and_stack(context, self.memory));
-        for _ in 0..MAX_CYCLE_BRANCH_COUNT {
+        let (translator, memory) = (&mut *self.translator, &mut *self.memory);
+        let mut remaining_count = MAX_CYCLE_BRANCH_COUNT;
+        while remaining_count > 0 {
             let mut count = 1;
-            while let Some(exit) =
-                self.translator.run_slice(context, self.memory, context.registers.rip, &mut count)
-            {
-                if exit != Exit::Tick {
-                    return Err(exit);
-                }
-            }
-            if context.registers == start
-                && hash_vectors_and_stack(context, self.memory) == start_hash
-            {
+            run_to_stop(|| {
+                translator.run_slice(context, memory, context.registers.rip, &mut count)
+            })?;
+            remaining_count -= 1;
+            // Only a state at the address of the first can be equal.
+            run_to_stop(|| {
+                translator.run_to_address(context, memory, start.rip, &mut remaining_count)
+            })?;
+            if context.registers == start && hash_vectors_and_stack(context, memory) == start_hash {
                 return Ok(true);
             }
         }

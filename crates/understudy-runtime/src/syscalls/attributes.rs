@@ -3,25 +3,20 @@
 use rand_chacha::rand_core::Rng;
 use serde::{Deserialize, Serialize};
 use understudy_kernel::Errno;
-use understudy_kernel::identity::{
-    CPU_COUNT, HOST_NAME, KERNEL_RELEASE, MAX_DESCRIPTOR_COUNT, PROCESS_ID, USER_ID,
-};
+use understudy_kernel::identity::{CPU_COUNT, HOST_NAME, KERNEL_RELEASE, MAX_DESCRIPTOR_COUNT};
 use understudy_protocol::log::MachineVersion;
 
 use super::{Action, EINVAL, EPERM, ESRCH, SUCCESS, SyscallResult};
 use crate::clock::{ClockKind, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
-use crate::memory::{Region, RegionKind, STACK_END, align_up};
-use crate::signals::MAX_QUEUED_SIGNAL_COUNT;
+use crate::memory::{Region, RegionKind, align_up};
+use crate::signals::{MAX_QUEUED_SIGNAL_COUNT, MAX_SIGNAL};
 use crate::threads::MAX_THREAD_COUNT;
 
 const UNLIMITED: u64 = libc::RLIM_INFINITY;
 const DEFAULT_STACK_BYTES: u64 = 8 << 20;
 const MAX_STACK_BYTES: u64 = 1 << 30;
 const MAX_RANDOM_BYTES: u64 = (32 << 20) - 1;
-const CAPABILITY_VERSION_1: u32 = 0x1998_0330;
-const CAPABILITY_VERSION_2: u32 = 0x2007_1026;
-const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
 const CPU_MASK: u64 = (1 << CPU_COUNT) - 1;
 /// The name and the unit of each resource in `/proc/self/limits`.
 const RESOURCES: [(&str, &str); 16] = [
@@ -43,14 +38,16 @@ const RESOURCES: [(&str, &str); 16] = [
     ("realtime timeout", "us"),
 ];
 
-/// Values that the guest can set and read back. Only the stack and descriptor limits have an effect.
-#[derive(Debug, Serialize, Deserialize)]
+/// Values that the guest can set and read back. Only the limits of the stack, of descriptors and of core files have
+/// an effect.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Attributes {
     /// The soft and hard limit of each resource.
     limits: [[u64; 2]; 16],
     /// That of all threads on the machines before the third.
     nice_value: i32,
     personality: u32,
+    io_priority: u16,
 }
 
 impl Default for Attributes {
@@ -64,7 +61,7 @@ impl Default for Attributes {
             libc::RLIMIT_NICE | libc::RLIMIT_RTPRIO => [0; 2],
             _ => [UNLIMITED; 2],
         });
-        Self { limits, nice_value: 0, personality: 0 }
+        Self { limits, nice_value: 0, personality: 0, io_priority: 0 }
     }
 }
 
@@ -83,17 +80,16 @@ impl Attributes {
         [header].into_iter().chain(lines).collect()
     }
 
+    /// Returns the bound on a core file. It is the hard limit, since the soft one starts at 0.
+    pub fn get_core_bytes(&self) -> u64 {
+        self.limits[libc::RLIMIT_CORE as usize][1]
+    }
+
     /// Returns the size of the stack of the main thread.
     pub fn get_stack_bytes(&self) -> u64 {
         let [soft_limit, _] = self.limits[libc::RLIMIT_STACK as usize];
         align_up(soft_limit.clamp(DEFAULT_STACK_BYTES, MAX_STACK_BYTES))
     }
-}
-
-/// Accepts a `setuid`-like call that changes no id.
-pub(super) fn keep_ids(requested_ids: &[u64], id: u32) -> SyscallResult {
-    let is_unchanged = |requested: &u64| [id, u32::MAX].contains(&(*requested as u32));
-    if requested_ids.iter().all(is_unchanged) { SUCCESS } else { Err(EPERM) }
 }
 
 pub(super) fn get_priority_bound(policy: u64, realtime_bound: u64) -> SyscallResult {
@@ -105,34 +101,6 @@ pub(super) fn get_priority_bound(policy: u64, realtime_bound: u64) -> SyscallRes
 }
 
 impl Executor<'_> {
-    /// Checks that `id` is 0 or names the process or one of its threads.
-    pub(super) fn check_own_id(&mut self, id: u64) -> Result<(), Errno> {
-        match id as u32 {
-            0 | PROCESS_ID => Ok(()),
-            id => self.task.threads.find_thread(id).map(drop).ok_or(ESRCH),
-        }
-    }
-
-    pub(super) fn write_ids(&mut self, addresses: &[u64], id: u32) -> SyscallResult {
-        addresses.iter().try_for_each(|address| self.memory.write_value(*address, id)).and(SUCCESS)
-    }
-
-    pub(super) fn handle_capget(&mut self, header_address: u64, address: u64) -> SyscallResult {
-        match self.memory.read_value(header_address)? {
-            CAPABILITY_VERSION_1 => self.memory.write_optional(address, [0_u32; 3])?,
-            CAPABILITY_VERSION_2 | CAPABILITY_VERSION_3 => {
-                self.memory.write_optional(address, [0_u32; 6])?
-            }
-            _ => {
-                self.memory.write_value(header_address, CAPABILITY_VERSION_3)?;
-                if address != 0 {
-                    return Err(EINVAL);
-                }
-            }
-        }
-        SUCCESS
-    }
-
     pub(super) fn handle_uname(&mut self, address: u64) -> SyscallResult {
         let fields =
             ["Linux", HOST_NAME, KERNEL_RELEASE, "#1 SMP", "x86_64", "(none)"].map(|text| {
@@ -152,7 +120,7 @@ impl Executor<'_> {
         set_field(std::mem::offset_of!(libc::sysinfo, totalram), total_bytes);
         let free_bytes = total_bytes - self.memory.get_committed_bytes();
         set_field(std::mem::offset_of!(libc::sysinfo, freeram), free_bytes);
-        set_field(std::mem::offset_of!(libc::sysinfo, procs), 1);
+        set_field(std::mem::offset_of!(libc::sysinfo, procs), self.task.process.get_count() as u64);
         set_field(std::mem::offset_of!(libc::sysinfo, mem_unit), 1);
         self.memory.write_value(address, information).and(SUCCESS)
     }
@@ -178,8 +146,16 @@ impl Executor<'_> {
         new_address: u64,
         old_address: u64,
     ) -> SyscallResult {
-        self.check_own_id(id)?;
-        let limits = self.task.attributes.limits.get_mut(resource as u32 as usize).ok_or(EINVAL)?;
+        let id = self.resolve_process_id(id)?;
+        let limits = self
+            .task
+            .process
+            .get_mut(id)
+            .ok_or(ESRCH)?
+            .attributes
+            .limits
+            .get_mut(resource as u32 as usize)
+            .ok_or(EINVAL)?;
         let old_limits = *limits;
         if let Some([soft_limit, hard_limit]) =
             self.memory.read_optional::<[u64; 2]>(new_address)?
@@ -192,8 +168,8 @@ impl Executor<'_> {
             }
             *limits = [soft_limit, hard_limit];
             match resource as u32 {
-                libc::RLIMIT_NOFILE => self.get_kernel().set_descriptor_limit(soft_limit),
-                libc::RLIMIT_STACK => self.extend_stack()?,
+                libc::RLIMIT_NOFILE => self.get_kernel().set_descriptor_limit(id, soft_limit),
+                libc::RLIMIT_STACK if id == self.get_process_id() => self.extend_stack()?,
                 _ => {}
             }
         }
@@ -202,8 +178,10 @@ impl Executor<'_> {
 
     /// Maps the stack of the main thread down to its limit.
     fn extend_stack(&mut self) -> Result<(), Errno> {
-        let start = STACK_END - self.task.attributes.get_stack_bytes();
-        let lowest = self.memory.iterate_overlapping(start..STACK_END).next().cloned();
+        let end = self.task.space.layout.get_stack_end();
+        let start = end - self.task.process.attributes.get_stack_bytes();
+        self.claim_range(start..end)?;
+        let lowest = self.memory.iterate_overlapping(start..end).next().cloned();
         match lowest.filter(|region| region.kind == RegionKind::Stack && region.start > start) {
             Some(stack) => {
                 self.map_region(Region::new(start..stack.start, stack.protection, stack.kind))
@@ -212,7 +190,14 @@ impl Executor<'_> {
         }
     }
 
-    pub(super) fn handle_prctl(&mut self, operation: u64, argument: u64) -> SyscallResult {
+    pub(super) fn handle_prctl(&mut self, operation: u64, arguments: [u64; 2]) -> SyscallResult {
+        let [argument, _] = arguments;
+        if self.supports_child_processes()
+            && let Some(result) = (self.handle_capability_prctl(operation as i32, arguments))
+                .or_else(|| self.handle_parentage_prctl(operation as i32, argument))
+        {
+            return result;
+        }
         let name = &mut self.task.threads.get_current_mut().name;
         match operation as i32 {
             libc::PR_SET_NAME => {
@@ -247,15 +232,35 @@ impl Executor<'_> {
         }
     }
 
+    /// Handles a `prctl` on the relation to other processes, or returns `None` for another `operation`.
+    fn handle_parentage_prctl(&mut self, operation: i32, argument: u64) -> Option<SyscallResult> {
+        let process = &mut *self.task.process;
+        let value = match operation {
+            libc::PR_GET_PDEATHSIG => process.parent_death_signal,
+            libc::PR_GET_CHILD_SUBREAPER => process.is_subreaper.into(),
+            libc::PR_SET_PDEATHSIG if argument > MAX_SIGNAL as u64 => return Some(Err(EINVAL)),
+            libc::PR_SET_PDEATHSIG => {
+                process.parent_death_signal = argument as i32;
+                return Some(SUCCESS);
+            }
+            libc::PR_SET_CHILD_SUBREAPER => {
+                process.is_subreaper = argument != 0;
+                return Some(SUCCESS);
+            }
+            _ => return None,
+        };
+        Some(self.memory.write_value(argument, value).and(SUCCESS))
+    }
+
     pub(super) fn handle_getcpu(&mut self, cpu_address: u64, node_address: u64) -> SyscallResult {
         self.memory.write_optional(cpu_address, 0_u32)?;
         self.memory.write_optional(node_address, 0_u32).and(SUCCESS)
     }
 
     pub(super) fn handle_personality(&mut self, personality: u64) -> SyscallResult {
-        let previous = self.task.attributes.personality;
+        let previous = self.task.process.attributes.personality;
         if personality as u32 != u32::MAX && self.task.machine_version >= MachineVersion::Third {
-            self.task.attributes.personality = personality as u32;
+            self.task.process.attributes.personality = personality as u32;
         }
         Ok(Action::Return(previous.into()))
     }
@@ -263,16 +268,25 @@ impl Executor<'_> {
     /// Returns the nice values that `which` and `who` of `getpriority` select.
     fn select_nice_values(&mut self, which: u64, who: u64) -> Result<Vec<&mut i32>, Errno> {
         if self.task.machine_version < MachineVersion::Third {
-            return Ok(vec![&mut self.task.attributes.nice_value]);
+            return Ok(vec![&mut self.task.process.attributes.nice_value]);
         }
-        let threads = &mut self.task.threads;
+        let user_id = self.get_credentials().user_ids.real;
+        let (threads, processes) = (&mut self.task.threads, &self.task.process);
         let thread = match (which as u32, who as u32) {
             (libc::PRIO_PROCESS, 0) => threads.get_current_mut(),
             (libc::PRIO_PROCESS, id) => threads.find_thread(id).ok_or(ESRCH)?,
-            (libc::PRIO_PGRP, 0 | PROCESS_ID) | (libc::PRIO_USER, 0 | USER_ID) => {
+            (libc::PRIO_PGRP, id) => {
+                let group_id = if id == 0 { processes.group_id } else { id };
+                let members = threads.iterate_threads_mut().filter(|thread| {
+                    processes.get(thread.process_id).is_some_and(|it| it.group_id == group_id)
+                });
+                let values: Vec<_> = members.map(|it| &mut it.nice_value).collect();
+                return if values.is_empty() { Err(ESRCH) } else { Ok(values) };
+            }
+            (libc::PRIO_USER, id) if id == 0 || id == user_id => {
                 return Ok(threads.iterate_threads_mut().map(|it| &mut it.nice_value).collect());
             }
-            (libc::PRIO_PGRP | libc::PRIO_USER, _) => return Err(ESRCH),
+            (libc::PRIO_USER, _) => return Err(ESRCH),
             _ => return Err(EINVAL),
         };
         Ok(vec![&mut thread.nice_value])
@@ -295,13 +309,30 @@ impl Executor<'_> {
         SUCCESS
     }
 
+    /// Returns the I/O priority of the process `who`, and replaces it with `new_priority`. It has no effect.
+    pub(super) fn exchange_io_priority(
+        &mut self,
+        [which, who]: [u64; 2],
+        new_priority: Option<u16>,
+    ) -> Result<u16, Errno> {
+        const WHO_PROCESS: u32 = 1;
+        const CLASS_SHIFT: u32 = 13;
+        const MAX_CLASS: u16 = 3;
+        let has_invalid_class = new_priority.is_some_and(|it| it >> CLASS_SHIFT > MAX_CLASS);
+        if which as u32 != WHO_PROCESS || has_invalid_class {
+            return Err(EINVAL);
+        }
+        let priority = &mut self.resolve_process(who)?.attributes.io_priority;
+        Ok(std::mem::replace(priority, new_priority.unwrap_or(*priority)))
+    }
+
     pub(super) fn handle_sched_getaffinity(
         &mut self,
         id: u64,
         size: u64,
         address: u64,
     ) -> SyscallResult {
-        self.check_own_id(id)?;
+        self.resolve_process_id(id)?;
         let mask_bytes = size_of_val(&CPU_MASK) as u64;
         if size as u32 == 0 || !size.is_multiple_of(mask_bytes) {
             return Err(EINVAL);
@@ -315,13 +346,13 @@ impl Executor<'_> {
         size: u64,
         address: u64,
     ) -> SyscallResult {
-        self.check_own_id(id)?;
+        self.resolve_process_id(id)?;
         let has_cpu = size > 0 && u64::from(self.memory.read_value::<u8>(address)?) & CPU_MASK != 0;
         if has_cpu { SUCCESS } else { Err(EINVAL) }
     }
 
     pub(super) fn handle_sched_setscheduler(&mut self, id: u64, policy: u64) -> SyscallResult {
-        self.check_own_id(id)?;
+        self.resolve_process_id(id)?;
         match policy as i32 & !libc::SCHED_RESET_ON_FORK {
             libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE => SUCCESS,
             libc::SCHED_FIFO | libc::SCHED_RR => Err(EPERM),
@@ -330,7 +361,7 @@ impl Executor<'_> {
     }
 
     pub(super) fn handle_sched_getparam(&mut self, id: u64, address: u64) -> SyscallResult {
-        self.check_own_id(id)?;
+        self.resolve_process_id(id)?;
         self.memory.write_value(address, 0_i32).and(SUCCESS)
     }
 }

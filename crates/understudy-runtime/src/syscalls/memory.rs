@@ -7,8 +7,8 @@ use understudy_kernel::{Errno, ViewSource};
 use super::{Action, Arguments, EINVAL, ENOMEM, EPERM, SUCCESS, SyscallResult};
 use crate::executor::Executor;
 use crate::memory::{
-    Backing, GUEST_START, MAPPING_END, PAGE_BYTES, Protection, Region, RegionKind, USER_END,
-    align_down, align_up,
+    Backing, GUEST_START, Inheritance, MAPPING_END, PAGE_BYTES, Protection, Region, RegionKind,
+    USER_END, align_down, align_up,
 };
 
 const ACCESS_BITS: i32 = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
@@ -45,20 +45,22 @@ pub(super) fn handle_membarrier(command: u64) -> SyscallResult {
 
 impl Executor<'_> {
     pub(super) fn handle_brk(&mut self, address: u64) -> SyscallResult {
-        let heap = self.task.image.heap.clone();
+        let heap = self.task.space.image.heap.clone();
         let (old_end, new_end) = (align_up(heap.end), align_up(address));
         let is_moved = if !(heap.start..MAPPING_END).contains(&address) {
             false
         } else if new_end > old_end {
             let region = Region::new(old_end..new_end, Protection::READ_WRITE, RegionKind::Heap);
-            self.memory.is_free(old_end..new_end) && self.map_region(region).is_ok()
+            self.claim_range(old_end..new_end).is_ok()
+                && self.memory.is_free(old_end..new_end)
+                && self.map_region(region).is_ok()
         } else {
             new_end == old_end || self.unmap_range(new_end..old_end).is_ok()
         };
         if is_moved {
-            self.task.image.heap.end = address;
+            self.task.space.image.heap.end = address;
         }
-        Ok(Action::Return(self.task.image.heap.end))
+        Ok(Action::Return(self.task.space.image.heap.end))
     }
 
     pub(super) fn handle_mmap(&mut self, arguments: Arguments) -> SyscallResult {
@@ -110,26 +112,31 @@ impl Executor<'_> {
         Ok(Action::Return(start))
     }
 
-    fn place_mapping(&self, address: u64, length: u64, flags: i32) -> Result<Range<u64>, Errno> {
+    fn place_mapping(
+        &mut self,
+        address: u64,
+        length: u64,
+        flags: i32,
+    ) -> Result<Range<u64>, Errno> {
         if flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0 {
             let range = get_page_range(address, length, ENOMEM)?;
             if range.start < GUEST_START {
                 return Err(EPERM);
             }
+            self.claim_range(range.clone())?;
             if flags & libc::MAP_FIXED_NOREPLACE != 0 && !self.memory.is_free(range.clone()) {
                 return Err(Errno(libc::EEXIST));
             }
             return Ok(range);
         }
-        let bounds = if flags & libc::MAP_32BIT != 0 {
-            LOW_MAPPING_BOUNDS
-        } else {
-            GUEST_START..MAPPING_END
+        let (bounds, max_hint_end) = match flags & libc::MAP_32BIT {
+            0 => (GUEST_START..self.task.space.layout.get_mapping_end(), MAPPING_END),
+            _ => (LOW_MAPPING_BOUNDS, LOW_MAPPING_BOUNDS.end),
         };
         match get_page_range(align_down(address), length, ENOMEM) {
             Ok(range)
                 if range.start >= GUEST_START
-                    && range.end <= bounds.end
+                    && range.end <= max_hint_end
                     && self.memory.is_free(range.clone()) =>
             {
                 Ok(range)
@@ -179,6 +186,7 @@ impl Executor<'_> {
         {
             return Err(EINVAL);
         }
+        self.claim_range(source.clone())?;
         let kept_end = source.end.min(address.saturating_add(new_length));
         let last_region = self.memory.find_region(kept_end - 1).cloned();
         let is_mapped = self.memory.is_covered(address..kept_end, |_| true);
@@ -244,6 +252,7 @@ impl Executor<'_> {
         advice: i32,
     ) -> SyscallResult {
         let range = get_page_range(address, length, ENOMEM)?;
+        self.claim_range(range.clone())?;
         match advice {
             libc::MADV_FREE if self.get_kernel().find_view(range.clone()).is_some() => {
                 return Err(EINVAL);
@@ -260,6 +269,15 @@ impl Executor<'_> {
             }
             libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE if self.has_file_views() => {
                 self.check_population(range, advice == libc::MADV_POPULATE_WRITE)?
+            }
+            libc::MADV_DONTFORK if self.supports_child_processes() => {
+                self.memory.set_inheritance(range, Inheritance::Omit)?
+            }
+            libc::MADV_WIPEONFORK if self.supports_child_processes() => {
+                self.memory.set_inheritance(range, Inheritance::Wipe)?
+            }
+            libc::MADV_DOFORK | libc::MADV_KEEPONFORK if self.supports_child_processes() => {
+                self.memory.set_inheritance(range, Inheritance::Copy)?
             }
             libc::MADV_REMOVE => return Err(Errno(libc::EOPNOTSUPP)),
             libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=MAX_HINT_ADVICE => {}
@@ -314,6 +332,7 @@ impl Executor<'_> {
         length: u64,
     ) -> Result<Range<u64>, Errno> {
         let range = get_page_range(address, length, ENOMEM)?;
-        self.memory.is_covered(range.clone(), |_| true).then_some(range).ok_or(ENOMEM)
+        let is_own = |region: &Region| region.space_id == self.get_space_id();
+        self.memory.is_covered(range.clone(), is_own).then_some(range).ok_or(ENOMEM)
     }
 }

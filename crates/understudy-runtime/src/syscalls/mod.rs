@@ -2,6 +2,8 @@
 //! of the virtual kernel, or it returns `ENOSYS` and is reported by name.
 
 mod attributes;
+mod children;
+mod credentials;
 mod futex;
 mod memory;
 mod process;
@@ -13,8 +15,7 @@ mod wait;
 use ::syscalls::Sysno;
 pub use attributes::Attributes;
 pub use time::CLOCK_TICKS_PER_SECOND;
-use understudy_kernel::identity::{GROUP_ID, PARENT_PROCESS_ID, PROCESS_ID, USER_ID};
-use understudy_kernel::{Errno, Outcome};
+use understudy_kernel::{Errno, IdKind, Outcome};
 use understudy_protocol::files::FileRequest;
 
 use crate::executor::Executor;
@@ -74,8 +75,13 @@ impl Executor<'_> {
 
             Sysno::clone => self.handle_clone(arguments),
             Sysno::clone3 => self.handle_clone3(first, second),
-            Sysno::fork | Sysno::vfork => self.refuse_child_process(),
-            Sysno::wait4 | Sysno::waitid => Err(Errno(libc::ECHILD)),
+            Sysno::fork => self.handle_fork(0),
+            Sysno::vfork => self.handle_fork(libc::CLONE_VM | libc::CLONE_VFORK),
+            Sysno::wait4 | Sysno::waitid if !self.supports_child_processes() => {
+                Err(Errno(libc::ECHILD))
+            }
+            Sysno::wait4 => self.handle_wait4(arguments),
+            Sysno::waitid => self.handle_waitid(arguments),
             Sysno::execve => {
                 self.handle_execveat([libc::AT_FDCWD as u64, first, second, third, 0, 0])
             }
@@ -98,8 +104,8 @@ impl Executor<'_> {
             Sysno::sigaltstack => self.handle_sigaltstack(first, second),
             Sysno::pause => signals::wait_for_handler(),
             Sysno::kill => self.handle_kill(first, second),
-            Sysno::tkill => self.handle_tgkill(PROCESS_ID.into(), first, second),
-            Sysno::tgkill => self.handle_tgkill(first, second, third),
+            Sysno::tkill => self.handle_tgkill(None, first, second),
+            Sysno::tgkill => self.handle_tgkill(Some(first), second, third),
             Sysno::rt_sigqueueinfo => self.handle_sigqueue(first, None, second, third),
             Sysno::rt_tgsigqueueinfo => self.handle_sigqueue(first, Some(second), third, fourth),
 
@@ -123,39 +129,56 @@ impl Executor<'_> {
             Sysno::timer_getoverrun => self.handle_timer_getoverrun(first),
             Sysno::timer_delete => self.handle_timer_delete(first),
 
-            Sysno::getpid | Sysno::getpgrp | Sysno::setsid => return_id(PROCESS_ID),
-            Sysno::getpgid | Sysno::getsid => self.check_own_id(first).and(return_id(PROCESS_ID)),
-            Sysno::setpgid => self.check_own_id(first).and(SUCCESS),
-            Sysno::getppid => return_id(PARENT_PROCESS_ID),
+            Sysno::getpid => return_id(self.get_process_id()),
+            Sysno::getppid => return_id(self.task.process.parent_id),
             Sysno::gettid => return_id(self.task.threads.get_current_id()),
-            Sysno::getuid | Sysno::geteuid | Sysno::setfsuid => return_id(USER_ID),
-            Sysno::getgid | Sysno::getegid | Sysno::setfsgid => return_id(GROUP_ID),
-            Sysno::getresuid => self.write_ids(&arguments[..3], USER_ID),
-            Sysno::getresgid => self.write_ids(&arguments[..3], GROUP_ID),
-            Sysno::setuid => attributes::keep_ids(&arguments[..1], USER_ID),
-            Sysno::setreuid => attributes::keep_ids(&arguments[..2], USER_ID),
-            Sysno::setresuid => attributes::keep_ids(&arguments[..3], USER_ID),
-            Sysno::setgid => attributes::keep_ids(&arguments[..1], GROUP_ID),
-            Sysno::setregid => attributes::keep_ids(&arguments[..2], GROUP_ID),
-            Sysno::setresgid => attributes::keep_ids(&arguments[..3], GROUP_ID),
-            Sysno::getgroups => SUCCESS,
-            Sysno::personality => self.handle_personality(first),
-            Sysno::setgroups | Sysno::capset | Sysno::chroot | Sysno::sethostname => Err(EPERM),
+            Sysno::getpgrp => return_id(self.task.process.group_id),
+            Sysno::getpgid => return_id(self.resolve_process(first)?.group_id),
+            Sysno::getsid => return_id(self.resolve_process(first)?.session_id),
+            Sysno::setpgid => self.handle_setpgid(first, second),
+            Sysno::setsid => self.handle_setsid(),
+
+            Sysno::getuid => return_id(self.get_credentials().user_ids.real),
+            Sysno::geteuid => return_id(self.get_credentials().user_ids.effective),
+            Sysno::getgid => return_id(self.get_credentials().group_ids.real),
+            Sysno::getegid => return_id(self.get_credentials().group_ids.effective),
+            Sysno::getresuid => self.handle_getresid(IdKind::User, arguments),
+            Sysno::getresgid => self.handle_getresid(IdKind::Group, arguments),
+            Sysno::setuid => self.handle_setid(IdKind::User, first),
+            Sysno::setgid => self.handle_setid(IdKind::Group, first),
+            Sysno::setreuid => self.handle_setreid(IdKind::User, arguments),
+            Sysno::setregid => self.handle_setreid(IdKind::Group, arguments),
+            Sysno::setresuid => self.handle_setresid(IdKind::User, arguments),
+            Sysno::setresgid => self.handle_setresid(IdKind::Group, arguments),
+            Sysno::setfsuid => self.handle_setfsid(IdKind::User, first),
+            Sysno::setfsgid => self.handle_setfsid(IdKind::Group, first),
+            Sysno::getgroups => self.handle_getgroups(first, second),
+            Sysno::setgroups => self.handle_setgroups(first, second),
             Sysno::capget => self.handle_capget(first, second),
+            Sysno::capset => self.handle_capset(first, second),
+            Sysno::chroot | Sysno::sethostname => Err(EPERM),
+
+            Sysno::personality => self.handle_personality(first),
             Sysno::uname => self.handle_uname(first),
             Sysno::sysinfo => self.handle_sysinfo(first),
             Sysno::getrandom => self.handle_getrandom(first, second, third),
             Sysno::getrlimit => self.handle_prlimit(0, first, 0, second),
             Sysno::setrlimit => self.handle_prlimit(0, first, second, 0),
             Sysno::prlimit64 => self.handle_prlimit(first, second, third, fourth),
-            Sysno::prctl => self.handle_prctl(first, second),
+            Sysno::prctl => self.handle_prctl(first, [second, third]),
             Sysno::getcpu => self.handle_getcpu(first, second),
             Sysno::getpriority => self.handle_getpriority(first, second),
             Sysno::setpriority => self.handle_setpriority(first, second, third),
+            Sysno::ioprio_get if self.supports_child_processes() => {
+                self.exchange_io_priority([first, second], None).map(|it| Action::Return(it.into()))
+            }
+            Sysno::ioprio_set if self.supports_child_processes() => {
+                self.exchange_io_priority([first, second], Some(third as u16)).and(SUCCESS)
+            }
             Sysno::sched_getaffinity => self.handle_sched_getaffinity(first, second, third),
             Sysno::sched_setaffinity => self.handle_sched_setaffinity(first, second, third),
             Sysno::sched_getscheduler | Sysno::sched_setparam => {
-                self.check_own_id(first).and(SUCCESS)
+                self.resolve_process_id(first).and(SUCCESS)
             }
             Sysno::sched_setscheduler => self.handle_sched_setscheduler(first, second),
             Sysno::sched_getparam => self.handle_sched_getparam(first, second),
@@ -164,6 +187,9 @@ impl Executor<'_> {
 
             // Libraries probe for these and do as well without them, so they are not reported.
             Sysno::rseq | Sysno::get_mempolicy | Sysno::set_mempolicy | Sysno::mbind => Err(ENOSYS),
+            Sysno::pidfd_open | Sysno::pidfd_send_signal if self.supports_child_processes() => {
+                Err(ENOSYS)
+            }
 
             _ => self.forward_to_kernel(syscall, arguments),
         }

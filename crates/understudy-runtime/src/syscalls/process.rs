@@ -1,15 +1,14 @@
-//! Syscalls that create, replace and end threads and programs.
+//! Syscalls that create, replace and end threads and processes.
 
 use understudy_kernel::{Errno, FileError};
-use understudy_protocol::program::ExitStatus;
 
 use super::{Action, Arguments, EINVAL, ENOSYS, EPERM, ESRCH, SUCCESS, SyscallResult};
 use crate::executor::Executor;
-use crate::futex::ANY_BITS;
 use crate::loader::{Command, MAX_COMMAND_BYTES};
 use crate::memory::GUEST_END;
+use crate::processes::{CloneRequest, StateChange};
 use crate::signals::ThreadSignals;
-use crate::threads::MAX_THREAD_COUNT;
+use crate::threads::{MAX_THREAD_COUNT, Wait, WaitKind};
 
 const ARCH_SET_GS: u32 = 0x1001;
 const ARCH_SET_FS: u32 = 0x1002;
@@ -20,15 +19,6 @@ const ROBUST_LIST_HEAD_BYTES: u64 = 24;
 const THREAD_FLAGS: i32 =
     libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
 
-/// The arguments that `clone` and `clone3` have in common.
-struct CloneRequest {
-    flags: i32,
-    stack_pointer: u64,
-    parent_id_address: u64,
-    child_id_address: u64,
-    fs_base: u64,
-}
-
 /// A segment base that is not canonical would fault in the runtime.
 fn check_segment_base(base: u64) -> Result<u64, Errno> {
     if base < GUEST_END { Ok(base) } else { Err(EPERM) }
@@ -37,9 +27,10 @@ fn check_segment_base(base: u64) -> Result<u64, Errno> {
 impl Executor<'_> {
     pub(super) fn handle_clone(&mut self, arguments: Arguments) -> SyscallResult {
         let [flags, stack_pointer, parent_id_address, child_id_address, fs_base, _] = arguments;
-        let flags = flags as i32;
-        self.clone_thread(CloneRequest {
-            flags,
+        let exit_signal = flags & libc::CSIGNAL as u64;
+        self.clone_task(CloneRequest {
+            flags: (flags - exit_signal) & u64::from(u32::MAX),
+            exit_signal,
             stack_pointer,
             parent_id_address,
             child_id_address,
@@ -51,22 +42,38 @@ impl Executor<'_> {
         if size < size_of::<[u64; 8]>() as u64 {
             return Err(EINVAL);
         }
-        let [flags, _, child_id_address, parent_id_address, _, stack, stack_size, fs_base] =
-            self.memory.read_value::<[u64; 8]>(address)?;
-        let (flags, stack_pointer) = (flags as i32, stack.wrapping_add(stack_size));
-        self.clone_thread(CloneRequest {
+        let [
             flags,
-            stack_pointer,
+            _,
+            child_id_address,
+            parent_id_address,
+            exit_signal,
+            stack,
+            stack_size,
+            fs_base,
+        ] = self.memory.read_value::<[u64; 8]>(address)?;
+        self.clone_task(CloneRequest {
+            flags,
+            exit_signal,
+            stack_pointer: stack.wrapping_add(stack_size),
             parent_id_address,
             child_id_address,
             fs_base,
         })
     }
 
-    fn clone_thread(&mut self, request: CloneRequest) -> SyscallResult {
-        let has_flag = |flag: i32| request.flags & flag == flag;
-        if !has_flag(THREAD_FLAGS) {
-            return self.refuse_child_process();
+    /// Handles `fork`, and `vfork` with its `flags`.
+    pub(super) fn handle_fork(&mut self, flags: i32) -> SyscallResult {
+        let (flags, exit_signal) = (flags as u64, libc::SIGCHLD as u64);
+        self.clone_task(CloneRequest { flags, exit_signal, ..CloneRequest::default() })
+    }
+
+    /// Creates a thread, or a process with one thread.
+    fn clone_task(&mut self, request: CloneRequest) -> SyscallResult {
+        let is_thread = request.has_flags(THREAD_FLAGS);
+        if !is_thread && !self.supports_child_processes() {
+            self.report_unsupported("fork (child processes)");
+            return Err(ENOSYS);
         }
         if self.task.threads.get_thread_count() >= MAX_THREAD_COUNT {
             return Err(Errno(libc::EAGAIN));
@@ -78,30 +85,50 @@ impl Executor<'_> {
         if request.stack_pointer != 0 {
             context.registers.rsp = request.stack_pointer;
         }
-        if has_flag(libc::CLONE_SETTLS) {
+        if request.has_flags(libc::CLONE_SETTLS) {
             context.fs_base = check_segment_base(request.fs_base)?;
         }
-        let signals = ThreadSignals { mask: parent.signals.mask, ..ThreadSignals::default() };
-        let child = self.task.threads.create_thread(context, signals, name);
+        let mut signals = ThreadSignals { mask: parent.signals.mask, ..ThreadSignals::default() };
+        if !is_thread
+            && (request.has_flags(libc::CLONE_VFORK) || !request.has_flags(libc::CLONE_VM))
+        {
+            signals.alternate_stack = parent.signals.alternate_stack;
+        }
+        let processes = &self.task.process;
+        let id = self.task.threads.allocate_id(|id| {
+            (processes.iterate_entries())
+                .any(|(other, process)| [other, process.group_id, process.session_id].contains(&id))
+        });
+        // Linux ignores a bad address for either id too.
+        if request.has_flags(libc::CLONE_PARENT_SETTID) {
+            let _ = self.memory.write_value(request.parent_id_address, id);
+        }
+        if !is_thread {
+            self.create_process(id, &request)?;
+        }
+        if request.has_flags(libc::CLONE_CHILD_SETTID) {
+            let _ = self.memory.write_value(request.child_id_address, id);
+        }
+        if self.iterate_own_threads().nth(1).is_none() {
+            self.task.threads.get_current_mut().slices.restart_translation();
+        }
+        let process_id = if is_thread { self.get_process_id() } else { id };
+        let child = self.task.threads.insert_thread((process_id, id), context, signals, name);
         child.nice_value = nice_value;
-        if has_flag(libc::CLONE_CHILD_CLEARTID) {
+        if request.has_flags(libc::CLONE_CHILD_CLEARTID) {
             child.clear_child_tid = request.child_id_address;
         }
-        for (flag, address) in [
-            (libc::CLONE_PARENT_SETTID, request.parent_id_address),
-            (libc::CLONE_CHILD_SETTID, request.child_id_address),
-        ] {
-            if has_flag(flag) {
-                // Linux ignores a bad address here too.
-                let _ = self.memory.write_value(address, child.id);
-            }
+        if is_thread {
+            return Ok(Action::Return(id.into()));
         }
-        Ok(Action::Return(child.id.into()))
-    }
-
-    pub(super) fn refuse_child_process(&mut self) -> SyscallResult {
-        self.report_unsupported("fork (child processes)");
-        Err(ENOSYS)
+        if request.has_flags(libc::CLONE_VFORK) {
+            return Ok(Action::Block(Wait { kind: WaitKind::Vfork, deadline: None }));
+        }
+        // The memory of the child is resident, so it runs first. A parent that forks in a loop may never block.
+        self.task.threads.get_current_mut().context.registers.rax = id.into();
+        self.task.threads.yield_current();
+        self.task.threads.move_to_front(id);
+        Ok(Action::Continue)
     }
 
     pub(super) fn handle_execveat(&mut self, arguments: Arguments) -> SyscallResult {
@@ -136,24 +163,19 @@ impl Executor<'_> {
     }
 
     pub(super) fn handle_exit_thread(&mut self, code: u64) -> SyscallResult {
-        if self.task.threads.get_thread_count() == 1 {
+        if self.iterate_own_threads().nth(1).is_none() {
             return self.handle_exit_group(code);
         }
-        // A bad address ends the walk of the robust list, and skips the clearing, as on Linux.
-        let _ = self.release_robust_futexes();
-        let thread = self.task.threads.get_current();
-        let (id, address) = (thread.id, thread.clear_child_tid);
-        if self.memory.write_value(address, 0_u32).is_ok() {
-            self.wake_futex(address, ANY_BITS, 1);
-        }
+        let id = self.task.threads.get_current_id();
+        self.release_thread_futexes(id);
         self.get_kernel().remove_thread(id);
-        self.task.threads.remove_current();
+        self.task.threads.remove_thread(id);
         self.forward_process_signals();
         Ok(Action::Continue)
     }
 
     pub(super) fn handle_exit_group(&mut self, code: u64) -> SyscallResult {
-        self.exit_process(ExitStatus::Exited(code as u8));
+        self.exit_process(StateChange::Exited(code as u8));
         Ok(Action::Continue)
     }
 

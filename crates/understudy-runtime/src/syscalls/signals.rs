@@ -1,12 +1,11 @@
 //! Signal syscalls.
 
-use understudy_kernel::identity::PROCESS_ID;
-use understudy_kernel::{Errno, ThreadId};
-use understudy_protocol::log::MachineVersion;
-use understudy_protocol::program::ExitStatus;
+use understudy_kernel::identity::INIT_PROCESS_ID;
+use understudy_kernel::{Errno, ProcessId, ThreadId};
 use zerocopy::IntoBytes;
 
-use super::{Action, Arguments, EINVAL, ESRCH, SUCCESS, SyscallResult};
+use super::children::ProcessSelector;
+use super::{Action, Arguments, EINVAL, EPERM, ESRCH, SUCCESS, SyscallResult};
 use crate::clock::ClockKind;
 use crate::executor::Executor;
 use crate::signals::{MAX_SIGNAL, SignalAction, SignalRecord, UNBLOCKABLE_SIGNALS, get_signal_bit};
@@ -35,13 +34,13 @@ impl Executor<'_> {
         let [signal, new_address, old_address, set_size, ..] = arguments;
         check_set_size(set_size)?;
         let signal = check_signal(signal)?;
-        let old_action = self.task.signals.get_action(signal);
+        let old_action = self.task.process.signals.get_action(signal);
         if let Some(mut action) = self.memory.read_optional::<SignalAction>(new_address)? {
             if get_signal_bit(signal) & UNBLOCKABLE_SIGNALS != 0 {
                 return Err(EINVAL);
             }
             action.mask &= !UNBLOCKABLE_SIGNALS;
-            self.task.signals.set_action(signal, action);
+            self.task.process.signals.set_action(signal, action);
             if action.ignores_signal(signal) {
                 self.discard_signals(|record| record.number == signal);
             }
@@ -137,21 +136,31 @@ impl Executor<'_> {
     }
 
     pub(super) fn handle_kill(&mut self, process: u64, signal: u64) -> SyscallResult {
-        // The match is the only member of its process group.
-        if process as i32 != -(PROCESS_ID as i32) {
-            self.check_own_id(process)?;
-        }
-        self.send_checked_signal(SignalRecord::from_process(signal as i32, libc::SI_USER), None)
+        let own_id = self.get_process_id();
+        let mut receivers: Vec<_> = match self.decode_selector(process) {
+            ProcessSelector::Process(id) => self.find_process_id(id).into_iter().collect(),
+            selector => (self.task.process.iterate_entries())
+                .filter(|&(id, process)| selector.matches_process(id, process))
+                .map(|(id, _)| id)
+                .filter(|id| process as i32 != -1 || ![own_id, INIT_PROCESS_ID].contains(id))
+                .collect(),
+        };
+        // The signal may end the sender, and with the first process all others.
+        receivers.sort_by_key(|&id| id == own_id);
+        let record = self.create_signal_from(own_id, signal as i32, libc::SI_USER);
+        self.send_checked_signal(record, &receivers, None)
     }
 
+    /// Handles `tgkill`, or `tkill` if there is no `process`.
     pub(super) fn handle_tgkill(
         &mut self,
-        process: u64,
+        process: Option<u64>,
         thread: u64,
         signal: u64,
     ) -> SyscallResult {
-        let thread = self.check_receiver(process, Some(thread))?;
-        self.send_checked_signal(SignalRecord::from_process(signal as i32, libc::SI_TKILL), thread)
+        let (id, thread) = self.find_receiver(process, Some(thread))?;
+        let record = self.create_signal_from(self.get_process_id(), signal as i32, libc::SI_TKILL);
+        self.send_checked_signal(record, &[id], thread)
     }
 
     pub(super) fn handle_sigqueue(
@@ -162,44 +171,54 @@ impl Executor<'_> {
         information_address: u64,
     ) -> SyscallResult {
         let given: SignalRecord = self.memory.read_value(information_address)?;
-        let thread = self.check_receiver(process, thread)?;
+        let (id, thread) = self.find_receiver(Some(process), thread)?;
+        if id != self.get_process_id() && (given.code >= 0 || given.code == libc::SI_TKILL) {
+            return Err(EPERM);
+        }
         let record = SignalRecord::new(signal as i32, given.code, given.source, given.value);
-        self.send_checked_signal(record, thread)
+        self.send_checked_signal(record, &[id], thread)
     }
 
-    fn check_receiver(
+    /// Checks that `process` and `thread` exist, and that the one contains the other.
+    fn find_receiver(
         &mut self,
-        process: u64,
+        process: Option<u64>,
         thread: Option<u64>,
-    ) -> Result<Option<ThreadId>, Errno> {
-        if process as i32 <= 0 || thread.is_some_and(|id| id as i32 <= 0) {
+    ) -> Result<(ProcessId, Option<ThreadId>), Errno> {
+        if process.into_iter().chain(thread).any(|id| id as i32 <= 0) {
             return Err(EINVAL);
         }
-        if process as u32 != PROCESS_ID {
-            return Err(ESRCH);
-        }
-        let find_id =
-            |id| self.task.threads.find_thread(id as u32).map(|thread| thread.id).ok_or(ESRCH);
-        thread.map(find_id).transpose()
+        let [process, thread] = [process, thread].map(|id| id.map(|id| id as u32));
+        let id = match thread {
+            Some(id) => self.task.threads.find_thread(id).map(|thread| thread.process_id),
+            None => process.filter(|id| self.task.process.get(*id).is_some()),
+        };
+        Ok((id.filter(|id| process.is_none_or(|process| process == *id)).ok_or(ESRCH)?, thread))
     }
 
-    /// Signal 0 only tests that the receiver exists.
+    /// Succeeds if any of `receivers` gets the signal. Signal 0 only tests that it could.
     fn send_checked_signal(
         &mut self,
         record: SignalRecord,
+        receivers: &[ProcessId],
         thread: Option<ThreadId>,
     ) -> SyscallResult {
-        if record.number != 0 {
+        if record.number != 0 && !receivers.is_empty() {
             check_signal(record.number as u64)?;
-            // Linux stops every thread when such a signal is sent, not when its receiver runs.
-            if self.task.machine_version >= MachineVersion::Third
-                && self.is_signal_fatal(record.number, thread)
-            {
-                self.exit_process(ExitStatus::Signaled(record.number as u8));
-                return Ok(Action::Continue);
-            }
-            self.send_signal(record, thread)?;
         }
-        SUCCESS
+        let (own_id, session_id) = (self.get_process_id(), self.task.process.session_id);
+        let (sender, mut result) = (self.get_credentials().clone(), Err(ESRCH));
+        for &id in receivers {
+            let is_continuation = record.number == libc::SIGCONT
+                && self.task.process.get(id).is_some_and(|it| it.session_id == session_id);
+            let receiver = self.get_kernel().find_credentials(id);
+            let outcome = match receiver.is_none_or(|it| sender.may_signal(it)) || is_continuation {
+                false => Err(EPERM),
+                true if record.number == 0 => Ok(()),
+                true => self.signal_process(id, record, thread),
+            };
+            result = result.or(outcome);
+        }
+        if self.is_process_alive(own_id) { result.and(SUCCESS) } else { Ok(Action::Continue) }
     }
 }

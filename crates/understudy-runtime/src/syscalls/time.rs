@@ -40,6 +40,17 @@ fn encode_timeval(nanoseconds: u64) -> [u64; 2] {
     [seconds, fraction / NANOSECONDS_PER_MICROSECOND]
 }
 
+/// Returns a `struct rusage`.
+pub(super) fn encode_usage(
+    cpu_nanoseconds: u64,
+    resident_bytes: u64,
+) -> [u64; size_of::<libc::rusage>() / 8] {
+    let mut usage = [0; _];
+    [usage[0], usage[1]] = encode_timeval(cpu_nanoseconds);
+    usage[4] = resident_bytes / 1_024;
+    usage
+}
+
 /// Saturates at about 292 years, as Linux does.
 fn decode_timespec([seconds, fraction]: [u64; 2]) -> Result<u64, Errno> {
     if (seconds as i64) < 0 || fraction >= NANOSECONDS_PER_SECOND {
@@ -53,12 +64,20 @@ fn decode_timeval([seconds, fraction]: [u64; 2]) -> Result<u64, Errno> {
 }
 
 impl Executor<'_> {
+    fn get_process_clock(&self) -> ClockKind {
+        ClockKind::ProcessCpu(self.get_process_id())
+    }
+
     /// Returns the clock with the `clockid_t` value `clock_id`.
     fn find_clock(&mut self, clock_id: u64) -> Result<ClockKind, Errno> {
         match ClockKind::from_id(clock_id, self.task.threads.get_current_id())? {
             ClockKind::ThreadCpu(_) if self.task.machine_version == MachineVersion::First => {
                 Ok(ClockKind::Cpu)
             }
+            ClockKind::ProcessCpu(id @ 1..) if self.supports_child_processes() => {
+                self.task.process.get(id).map(|_| ClockKind::ProcessCpu(id)).ok_or(EINVAL)
+            }
+            ClockKind::ProcessCpu(_) => Ok(self.get_process_clock()),
             ClockKind::ThreadCpu(id) if self.task.threads.find_thread(id).is_none() => Err(EINVAL),
             clock => Ok(clock),
         }
@@ -114,25 +133,29 @@ impl Executor<'_> {
     }
 
     pub(super) fn handle_times(&mut self, address: u64) -> SyscallResult {
-        let get_ticks = |clock| {
-            self.task.clock.get_value(clock) / (NANOSECONDS_PER_SECOND / CLOCK_TICKS_PER_SECOND)
-        };
-        self.memory.write_optional(address, [get_ticks(ClockKind::Cpu), 0, 0, 0])?;
-        Ok(Action::Return(get_ticks(ClockKind::Monotonic)))
+        let clock = &self.task.clock;
+        let [own_ticks, children_ticks, uptime_ticks] = [
+            clock.get_value(self.get_process_clock()),
+            self.task.process.children_cpu_nanoseconds,
+            clock.get_value(ClockKind::Monotonic),
+        ]
+        .map(|nanoseconds| nanoseconds / (NANOSECONDS_PER_SECOND / CLOCK_TICKS_PER_SECOND));
+        self.memory.write_optional(address, [own_ticks, 0, children_ticks, 0])?;
+        Ok(Action::Return(uptime_ticks))
     }
 
     pub(super) fn handle_getrusage(&mut self, target: u64, address: u64) -> SyscallResult {
-        let mut usage = [0_u64; size_of::<libc::rusage>() / 8];
         let clock = match target as i32 {
-            libc::RUSAGE_SELF => Some(ClockKind::Cpu),
-            libc::RUSAGE_THREAD => Some(self.find_clock(libc::CLOCK_THREAD_CPUTIME_ID as u64)?),
-            libc::RUSAGE_CHILDREN => None,
+            libc::RUSAGE_SELF => self.get_process_clock(),
+            libc::RUSAGE_THREAD => self.find_clock(libc::CLOCK_THREAD_CPUTIME_ID as u64)?,
+            libc::RUSAGE_CHILDREN => {
+                let usage = encode_usage(self.task.process.children_cpu_nanoseconds, 0);
+                return self.memory.write_value(address, usage).and(SUCCESS);
+            }
             _ => return Err(EINVAL),
         };
-        if let Some(clock) = clock {
-            [usage[0], usage[1]] = encode_timeval(self.task.clock.get_value(clock));
-            usage[4] = self.memory.get_committed_bytes() / 1_024;
-        }
+        let resident_bytes = self.count_resident_bytes(self.get_space_id());
+        let usage = encode_usage(self.task.clock.get_value(clock), resident_bytes);
         self.memory.write_value(address, usage).and(SUCCESS)
     }
 
@@ -168,19 +191,19 @@ impl Executor<'_> {
     fn find_interval_timer(&mut self, which: u64) -> Result<TimerId, Errno> {
         let (clock, signal) = match which as i32 {
             libc::ITIMER_REAL => (ClockKind::Monotonic, libc::SIGALRM),
-            libc::ITIMER_VIRTUAL => (ClockKind::Cpu, libc::SIGVTALRM),
-            libc::ITIMER_PROF => (ClockKind::Cpu, libc::SIGPROF),
+            libc::ITIMER_VIRTUAL => (self.get_process_clock(), libc::SIGVTALRM),
+            libc::ITIMER_PROF => (self.get_process_clock(), libc::SIGPROF),
             _ => return Err(EINVAL),
         };
         let (id, signal) =
             (TimerId::Interval(which as u32), SignalRecord::new(signal, libc::SI_KERNEL, 0, 0));
-        self.task.timers.table.entry(id).or_insert(Timer::new(clock, Some(signal), None));
+        self.task.process.timers.table.entry(id).or_insert(Timer::new(clock, Some(signal), None));
         Ok(id)
     }
 
     /// Returns the period of a timer and the time to its next expiry.
     fn get_schedule(&self, id: TimerId) -> Result<[u64; 2], Errno> {
-        Ok(self.task.timers.table.get(&id).ok_or(EINVAL)?.get_schedule(&self.task.clock))
+        Ok(self.task.process.timers.table.get(&id).ok_or(EINVAL)?.get_schedule(&self.task.clock))
     }
 
     /// Arms a timer, or disarms it if `expiry` is 0, and returns its old schedule.
@@ -190,7 +213,7 @@ impl Executor<'_> {
         [interval, expiry]: [u64; 2],
         is_absolute: bool,
     ) -> Result<[u64; 2], Errno> {
-        let timer = self.task.timers.table.get_mut(&id).ok_or(EINVAL)?;
+        let timer = self.task.process.timers.table.get_mut(&id).ok_or(EINVAL)?;
         let old_schedule = timer.get_schedule(&self.task.clock);
         (timer.deadline, timer.interval_nanoseconds) = match expiry {
             0 => (None, 0),
@@ -236,7 +259,7 @@ impl Executor<'_> {
         id_address: u64,
     ) -> SyscallResult {
         let clock = self.find_clock(clock_id)?;
-        let id = self.task.timers.next_posix_id;
+        let id = self.task.process.timers.next_posix_id;
         let event = self.memory.read_optional(event_address)?.unwrap_or(SignalEvent {
             value: id.into(),
             signal: libc::SIGALRM as u32,
@@ -248,19 +271,19 @@ impl Executor<'_> {
         let timer = match event.notification {
             libc::SIGEV_NONE => Timer::new(clock, None, None),
             libc::SIGEV_SIGNAL | libc::SIGEV_THREAD => Timer::new(clock, Some(signal?), None),
-            libc::SIGEV_THREAD_ID if self.task.threads.find_thread(event.thread).is_some() => {
+            libc::SIGEV_THREAD_ID if self.iterate_own_threads().any(|it| it.id == event.thread) => {
                 Timer::new(clock, Some(signal?), Some(event.thread))
             }
             _ => return Err(EINVAL),
         };
         let is_third_version = self.task.machine_version >= MachineVersion::Third;
         let max_count = if is_third_version { MAX_QUEUED_SIGNAL_COUNT } else { MAX_TIMER_COUNT };
-        if self.task.timers.table.len() >= max_count || id == i32::MAX as u32 {
+        if self.task.process.timers.table.len() >= max_count || id == i32::MAX as u32 {
             return Err(Errno(libc::EAGAIN));
         }
         self.memory.write_value(id_address, id)?;
-        self.task.timers.table.insert(TimerId::Posix(id), timer);
-        self.task.timers.next_posix_id += 1;
+        self.task.process.timers.table.insert(TimerId::Posix(id), timer);
+        self.task.process.timers.next_posix_id += 1;
         SUCCESS
     }
 
@@ -281,12 +304,12 @@ impl Executor<'_> {
     }
 
     pub(super) fn handle_timer_getoverrun(&mut self, id: u64) -> SyscallResult {
-        let timer = self.task.timers.table.get(&TimerId::Posix(id as u32)).ok_or(EINVAL)?;
+        let timer = self.task.process.timers.table.get(&TimerId::Posix(id as u32)).ok_or(EINVAL)?;
         Ok(Action::Return(timer.overrun_count.into()))
     }
 
     pub(super) fn handle_timer_delete(&mut self, id: u64) -> SyscallResult {
-        self.task.timers.table.remove(&TimerId::Posix(id as u32)).ok_or(EINVAL)?;
+        self.task.process.timers.table.remove(&TimerId::Posix(id as u32)).ok_or(EINVAL)?;
         self.discard_signals(|record| {
             record.get_timer().is_some_and(|(timer, _)| timer == id as u32)
         });

@@ -63,6 +63,9 @@ impl Executor<'_> {
         match action.unwrap_or_else(|errno| Action::Return(encode_errno(errno))) {
             Action::Return(result) => {
                 self.finish_syscall(result);
+                if !is_clock_read {
+                    self.charge_syscall(number, arguments, result);
+                }
                 let has_slice_ended = self.take_slice_end();
                 let threads = &mut self.task.threads;
                 if has_slice_ended
@@ -111,7 +114,9 @@ impl Executor<'_> {
 
     /// Blocks the current thread, unless a signal interrupts it at once.
     pub fn begin_wait(&mut self, wait: Wait) {
-        if let Some(action) = self.find_interrupting_action() {
+        if wait.kind != WaitKind::Vfork
+            && let Some(action) = self.find_interrupting_action()
+        {
             return self.interrupt_wait(wait, &action);
         }
         let thread = self.task.threads.get_current_mut();
@@ -128,7 +133,7 @@ impl Executor<'_> {
         let has_expired =
             wait.deadline.is_some_and(|deadline| self.task.clock.get_remaining(deadline) == 0);
         match wait.kind {
-            WaitKind::Descriptor | WaitKind::NextRecord => self.attempt_syscall(),
+            WaitKind::Descriptor | WaitKind::NextRecord | WaitKind::Child => self.attempt_syscall(),
             WaitKind::CounterSample => self.finish_counter_read(),
             WaitKind::Signal { mask, information_address }
                 if self.get_pending_mask() & mask != 0 || has_expired =>
@@ -160,6 +165,8 @@ impl Executor<'_> {
         self.task.futexes.remove_waiter(id);
         let interruption = match wait.kind {
             WaitKind::Preemption | WaitKind::CounterSample => return,
+            WaitKind::Vfork => unreachable!("begin_wait lets no signal interrupt a vfork"),
+            WaitKind::Child => Interruption::Restartable,
             WaitKind::FutexLock | WaitKind::NextRecord => return self.restart_syscall(),
             WaitKind::Descriptor => {
                 self.call_kernel(|kernel, guest| kernel.interrupt_syscall(guest, id))

@@ -132,7 +132,8 @@ impl<'a> Block<'a> {
             instructions.push(GuestInstruction { decoded, class, is_counted, displacement_index });
             let is_last = match class {
                 Plain | Atomic => ends_at_writes && writes_memory(&decoded, factory),
-                ConditionalJump => is_counted,
+                // A slice resumes at such a jump, and another block already has the code after it.
+                ConditionalJump => is_counted && instructions.len() == 1,
                 _ => true,
             };
             if is_last {

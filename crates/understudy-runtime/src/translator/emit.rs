@@ -9,11 +9,13 @@ use iced_x86::{
 
 use super::block::{Block, GuestInstruction, InstructionClass, MAX_INSTRUCTION_BYTES};
 use super::cache::{
-    CodeCache, CodeWriter, ExitKind, JUMP, R11, RCX, REMAINING_COUNT, RETURN_TABLE, SAVED_BASE,
-    SAVED_R11, SAVED_RCX, SavedRegisters, get_offset, get_table_entry,
+    CALL_TABLE, CacheExit, CodeCache, ExitKind, JUMP, R11, RCX, RETURN_ADDRESS, SAVED_BASE,
+    SAVED_RCX, SavedRegisters,
 };
+use super::calls::CallMode;
+use super::counters::Counter;
 use super::repetition::{ITERATION_INTERVAL, find_element_bytes};
-use crate::memory::AddressSpace;
+use crate::memory::{AddressSpace, align_down};
 
 /// rsi, rdi, rbx and rbp, or with an extension bit r14, r15, r11 and r13. No instruction uses all four.
 const BASE_REGISTER_CANDIDATES: [u8; 4] = [6, 7, 3, 5];
@@ -21,8 +23,14 @@ const BASE_REGISTER_CANDIDATES: [u8; 4] = [6, 7, 3, 5];
 /// Returns whether `instruction` cannot fault, and sets every flag that `dec` does without reading one.
 fn overwrites_flags(instruction: &Instruction) -> bool {
     use Mnemonic::*;
-    matches!(instruction.mnemonic(), Add | Sub | Cmp | Test | And | Or | Xor | Inc | Dec)
+    matches!(instruction.mnemonic(), Add | Sub | Cmp | Test | And | Or | Xor | Inc | Dec | Neg)
         && instruction.op_kinds().all(|kind| kind != OpKind::Memory)
+}
+
+/// Returns whether an unchanged copy of `instruction` [`overwrites_flags`] once it has run without a fault.
+fn is_repeatable_comparison(instruction: &Instruction) -> bool {
+    matches!(instruction.mnemonic(), Mnemonic::Cmp | Mnemonic::Test)
+        && !instruction.is_ip_rel_memory_operand()
 }
 
 fn decode_instruction(bytes: &[u8]) -> Instruction {
@@ -44,13 +52,18 @@ pub struct Emitter<'a> {
     pub cache: &'a mut CodeCache,
     pub factory: &'a mut InstructionInfoFactory,
     pub block: &'a Block<'a>,
+    /// Whether the block compares its bytes, and so may be entered only at its start.
+    pub is_checked: bool,
+    /// The target and the index of each unconnected forward jump in the blocks of this translation.
+    pub forward_links: &'a mut Vec<(u64, u32)>,
 }
 
 impl Emitter<'_> {
     /// Leaves the cache unless the bytes of the block are still those in `memory`.
     pub fn emit_code_check(&mut self, memory: &AddressSpace) {
         let (range, saved) = (self.block.get_range(), SavedRegisters::RcxAndR11);
-        let exit = self.cache.create_exit(range.start, ExitKind::ChangedCode, saved);
+        let exit = CacheExit::new(range.start, ExitKind::ChangedCode, self.cache.code.address);
+        let exit = self.cache.create_exit(exit, saved);
         let code = &mut self.cache.code;
         code.write_save_registers();
         for address in (range.start & !7..range.end).step_by(8) {
@@ -61,90 +74,165 @@ impl Emitter<'_> {
         code.write_restore_registers();
     }
 
-    /// Emits the instructions. Returns the link after a final call, which is the last code that it has written.
+    /// Emits the instructions. Returns the unconnected link after a final call, which is the last code that it has
+    /// written.
     pub fn emit_instructions(&mut self) -> Option<u32> {
         use InstructionClass::*;
         let mut instructions = self.block.instructions.as_slice();
-        while let [instruction, rest @ ..] = instructions {
+        loop {
+            let length = (instructions.iter().position(|it| it.class != Plain))
+                .unwrap_or(instructions.len());
+            let (plain_instructions, rest) = instructions.split_at(length);
+            let Some(instruction) = rest.first() else {
+                self.emit_plain_instructions(plain_instructions);
+                self.cache.write_link(self.block.get_range().end);
+                return None;
+            };
+            let needs_count = self.emit_up_to_branch(plain_instructions, instruction);
             let decoded = &instruction.decoded;
-            match (instruction.class, rest) {
-                (Plain, [jump @ GuestInstruction { class: ConditionalJump | Jump, .. }])
-                    if jump.is_counted && overwrites_flags(decoded) =>
-                {
-                    self.emit_comparison_and_jump(instruction, jump);
-                    return None;
-                }
-                (Plain | Atomic, _) => self.emit_plain(instruction),
-                (Jump | ConditionalJump, _) if instruction.is_counted => {
-                    self.emit_counted_jump(instruction);
-                    return None;
-                }
-                (ConditionalJump, _) => self.emit_jump(instruction),
-                (Jump, _) => {
-                    self.emit_jump(instruction);
-                    return None;
-                }
-                (IndirectJump | Return, _) => {
-                    self.emit_indirect_jump(instruction);
-                    return None;
-                }
-                (Call | IndirectCall, _) => return Some(self.emit_call(instruction)),
-                (Syscall | StateSave | Untranslated, _) => unreachable!("a block ends before it"),
+            if needs_count && matches!(instruction.class, Atomic | Jump | ConditionalJump) {
+                self.emit_count(instruction);
             }
-            instructions = rest;
+            match instruction.class {
+                Atomic => self.emit_plain(instruction),
+                Jump | ConditionalJump => self.emit_jump(instruction),
+                Return if decoded.code() == Code::Retnq && self.has_shadow_stack() => {
+                    self.cache.write_return(decoded.ip(), needs_count)
+                }
+                IndirectJump | Return => self.emit_indirect_jump(instruction, needs_count),
+                Call | IndirectCall if self.has_shadow_stack() => {
+                    return self.emit_host_call(instruction);
+                }
+                Call | IndirectCall => self.emit_push_and_jump(instruction),
+                Plain | Syscall | StateSave | Untranslated => {
+                    unreachable!("a block ends before it")
+                }
+            }
+            self.cache.has_early_count = false;
+            if !matches!(instruction.class, Atomic | ConditionalJump) {
+                return None;
+            }
+            instructions = &rest[1..];
+            if instruction.is_counted && !instructions.is_empty() {
+                self.begin_inner_block(decoded.next_ip());
+            }
         }
-        self.emit_link(JUMP, self.block.get_range().end);
-        None
     }
 
-    fn emit_link(&mut self, opcode: &[u8], target: u64) -> u32 {
+    fn has_shadow_stack(&self) -> bool {
+        self.cache.get_call_mode() == CallMode::ShadowStack
+    }
+
+    fn emit_plain_instructions(&mut self, instructions: &[GuestInstruction]) {
+        for instruction in instructions {
+            self.connect_forward_links(instruction.decoded.ip());
+            self.emit_plain(instruction);
+        }
+    }
+
+    /// Emits `instructions`, which precede `branch`, and if possible an early count of `branch` among them. Returns
+    /// whether `branch` still needs its count.
+    fn emit_up_to_branch(
+        &mut self,
+        instructions: &[GuestInstruction],
+        branch: &GuestInstruction,
+    ) -> bool {
+        let Some(index) = self.find_early_count_index(instructions, branch) else {
+            self.emit_plain_instructions(instructions);
+            self.connect_forward_links(branch.decoded.ip());
+            return branch.is_counted;
+        };
+        let flag_writer = &instructions[index];
+        self.emit_plain_instructions(&instructions[..index]);
+        self.connect_forward_links(flag_writer.decoded.ip());
+        if !overwrites_flags(&flag_writer.decoded) {
+            self.emit_plain(flag_writer);
+        }
+        let exit_index = self.cache.write_early_count(branch.decoded.ip());
+        // It has no origin, since the thread must not stop with the flags of the count.
+        self.cache.code.write_bytes(self.block.get_bytes(flag_writer));
+        instructions[index + 1..].iter().for_each(|instruction| self.emit_plain(instruction));
+        self.cache.end_early_count(exit_index);
+        false
+    }
+
+    /// Returns the index of one of `instructions` that overwrites the flags, and from which every path leads to
+    /// `branch`, and no other path does.
+    fn find_early_count_index(
+        &self,
+        instructions: &[GuestInstruction],
+        branch: &GuestInstruction,
+    ) -> Option<usize> {
+        // The count of an atomic instruction stays if that faults.
+        if !branch.is_counted || branch.class == InstructionClass::Atomic {
+            return None;
+        }
+        let (mut comparison_index, mut next_address) = (None, branch.decoded.ip());
+        for (index, GuestInstruction { decoded, .. }) in instructions.iter().enumerate().rev() {
+            let is_join = self.forward_links.iter().any(|(target, _)| *target == next_address);
+            if is_join || find_element_bytes(decoded).is_some() {
+                break;
+            }
+            if overwrites_flags(decoded) {
+                return Some(index);
+            }
+            comparison_index =
+                comparison_index.or(is_repeatable_comparison(decoded).then_some(index));
+            next_address = decoded.ip();
+        }
+        comparison_index
+    }
+
+    /// Lets other blocks enter this one at `address`, whose instruction is written next.
+    fn begin_inner_block(&mut self, address: u64) {
+        if !self.is_checked && self.cache.find_block(address).is_none() {
+            self.cache.begin_block(address, &[align_down(address)]);
+        }
+    }
+
+    /// Makes the instruction at `address` the start of a block if an earlier jump leads to it. The code after
+    /// an `if` would otherwise be translated again for each path.
+    fn connect_forward_links(&mut self, address: u64) {
+        if self.is_checked {
+            return;
+        }
+        while let Some(index) = self.forward_links.iter().position(|it| it.0 == address) {
+            let (_, link) = self.forward_links.swap_remove(index);
+            self.begin_inner_block(address);
+            self.cache.connect_link(link);
+        }
+    }
+
+    fn emit_link(&mut self, opcode: &[u8], target: u64) {
         self.cache.code.write_relative(opcode, 0);
-        self.cache.create_link(self.cache.code.address, opcode != JUMP, target)
+        let link = self.cache.create_link(self.cache.code.address, opcode != JUMP, target);
+        self.forward_links
+            .extend(link.filter(|_| target > self.block.start).map(|it| (target, it)));
     }
 
-    fn emit_slice_end(&mut self, instruction: &GuestInstruction, saved: SavedRegisters) {
-        let exit = self.cache.create_exit(instruction.decoded.ip(), ExitKind::SliceEnd, saved);
-        self.cache.code.write_relative(JUMP, exit);
+    /// Returns the counter of `instruction`, whose code is written next, and the exit for a count of 0.
+    fn create_count_exit(
+        &mut self,
+        instruction: &GuestInstruction,
+        saved: SavedRegisters,
+    ) -> (Counter, u64) {
+        let exit =
+            CacheExit::new(instruction.decoded.ip(), ExitKind::Count, self.cache.code.address);
+        (exit.counter, self.cache.create_exit(exit, saved))
     }
 
-    /// Emits a short jump with `opcode`, and returns the address that [`Self::bind_label`] takes.
-    fn emit_short_jump(&mut self, opcode: u8) -> u64 {
-        self.cache.code.write_bytes(&[opcode, 0]);
-        self.cache.code.address
-    }
-
-    /// Makes the short jump that ends at `jump_end` lead to the next instruction.
-    fn bind_label(&mut self, jump_end: u64) {
-        let distance = i8::try_from(self.cache.code.address - jump_end).expect("the label is near");
-        CodeWriter { address: jump_end - 1 }.write_bytes(&distance.to_le_bytes());
-    }
-
-    /// Decrements the count in the saved rcx, without changing a flag. Returns the jump for a count of 0.
-    fn emit_count(&mut self) -> u64 {
-        self.cache.code.write_load(RCX, REMAINING_COUNT);
-        let jump_end = self.emit_short_jump(0xe3); // jrcxz
-        self.cache.code.write_bytes(&[0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]
-        self.cache.code.write_store(REMAINING_COUNT, RCX);
-        jump_end
-    }
-
-    /// Like [`Self::emit_count`], while rcx holds its guest value.
-    fn emit_count_preserving_rcx(&mut self) -> u64 {
-        self.cache.code.write_store(SAVED_RCX, RCX);
-        let jump_end = self.emit_count();
-        self.cache.code.write_load(RCX, SAVED_RCX);
-        jump_end
+    /// Counts `instruction` without changing a register or a flag.
+    fn emit_count(&mut self, instruction: &GuestInstruction) {
+        let (counter, exit) = self.create_count_exit(instruction, SavedRegisters::Rcx);
+        let code = &mut self.cache.code;
+        code.write_store(SAVED_RCX, RCX);
+        let exhausted = code.write_count(counter);
+        code.write_load(RCX, SAVED_RCX);
+        code.write_trampoline(exhausted, exit);
     }
 
     fn emit_plain(&mut self, instruction: &GuestInstruction) {
         let (decoded, bytes) = (&instruction.decoded, self.block.get_bytes(instruction));
-        if instruction.is_counted {
-            let exhausted = self.emit_count_preserving_rcx();
-            let counted = self.emit_short_jump(0xeb);
-            self.bind_label(exhausted);
-            self.emit_slice_end(instruction, SavedRegisters::Rcx);
-            self.bind_label(counted);
-        }
         if let Some(element_bytes) = find_element_bytes(decoded) {
             self.emit_long_repetition(instruction, element_bytes);
         }
@@ -153,7 +241,7 @@ impl Emitter<'_> {
         } else if decoded.is_ip_rel_memory_operand() {
             self.emit_relative_operand(instruction);
         } else if instruction.is_counted {
-            self.cache.add_origin(decoded.ip(), None);
+            self.cache.add_origin(decoded.ip(), SavedRegisters::None);
             self.cache.code.write_bytes(bytes);
         } else {
             self.cache.copy_instruction(decoded.ip(), bytes);
@@ -169,17 +257,19 @@ impl Emitter<'_> {
         code.write_bytes(&[0x48, 0x8d, 0x0c, 0xcd, 0, 0, 0, 0]); // lea rcx, [rcx * 8]
         code.write_bytes(&[0x48, 0x8d, 0x0c, 0x09]); // lea rcx, [rcx + rcx]
         code.write_bytes(&[0x66, 0xb9, 0, 0]); // mov cx, 0
-        let is_short = self.emit_short_jump(0xe3); // jrcxz
+        let is_short = self.cache.code.write_short_jump(0xe3); // jrcxz
 
-        let offset = get_offset(self.cache.code.address + JUMP_BYTES);
-        let kind = ExitKind::RepetitionStart { offset, element_bytes };
-        let start = self.cache.create_exit(address, kind, SavedRegisters::Rcx);
-        let end = self.cache.create_exit(address, ExitKind::RepetitionEnd, SavedRegisters::None);
+        let copy_address = self.cache.code.address + JUMP_BYTES;
+        let mut create_exit = |kind, saved| {
+            self.cache.create_exit(CacheExit::new(address, kind, copy_address), saved)
+        };
+        let start = create_exit(ExitKind::RepetitionStart { element_bytes }, SavedRegisters::Rcx);
+        let end = create_exit(ExitKind::RepetitionEnd, SavedRegisters::None);
         self.cache.code.write_relative(JUMP, start);
-        self.cache.add_origin(address, None);
+        self.cache.add_origin(address, SavedRegisters::None);
         self.cache.code.write_bytes(self.block.get_bytes(instruction));
         self.cache.code.write_relative(JUMP, end);
-        self.bind_label(is_short);
+        self.cache.code.bind_label(is_short);
         self.cache.code.write_load(RCX, SAVED_RCX);
     }
 
@@ -191,7 +281,22 @@ impl Emitter<'_> {
             return self.cache.code.write_constant(decoded.op0_register().number() as u8, address);
         }
         if let Some(encoding) = encode_absolute_operand(bytes, index, address) {
-            self.cache.add_origin(decoded.ip(), None);
+            self.cache.add_origin(decoded.ip(), SavedRegisters::None);
+            return self.cache.code.write_bytes(&encoding);
+        }
+        // The destination of a plain load is its own base, and needs no restoring unless the load faults.
+        if matches!(decoded.code(), Code::Mov_r64_rm64 | Code::Mov_r32_rm32)
+            && decoded.segment_prefix() == Register::None
+            && decoded.op0_register().full_register() != Register::RSP
+        {
+            let base = decoded.op0_register().number() as u8;
+            let width_bit = u8::from(decoded.code() == Code::Mov_r64_rm64) << 3;
+            let (rex, low_bits) = (if base < 8 { 0x40 } else { 0x45 } | width_bit, base & 7);
+            // mov base, [base + 0], with a SIB byte so that every register has the same form
+            let encoding = [rex, 0x8b, 0x44 | low_bits << 3, 0x20 | low_bits, 0];
+            self.cache.code.write_store(SAVED_BASE, base);
+            self.cache.code.write_constant(base, address);
+            self.cache.add_origin(decoded.ip(), SavedRegisters::Base(base));
             return self.cache.code.write_bytes(&encoding);
         }
         let used_registers = self.factory.info(decoded).used_registers();
@@ -204,12 +309,11 @@ impl Emitter<'_> {
             is_free.then_some(base.number() as u8)
         });
         let base = base.expect("no instruction uses every candidate");
-        let variable = if base == R11 { SAVED_R11 } else { SAVED_BASE };
-        self.cache.code.write_store(variable, base);
+        self.cache.code.write_store(SAVED_BASE, base);
         self.cache.code.write_constant(base, address);
-        self.cache.add_origin(decoded.ip(), Some(base));
+        self.cache.add_origin(decoded.ip(), SavedRegisters::Base(base));
         self.cache.code.write_bytes(&encoding);
-        self.cache.code.write_load(base, variable);
+        self.cache.code.write_load(base, SAVED_BASE);
     }
 
     fn emit_jump(&mut self, instruction: &GuestInstruction) {
@@ -227,39 +331,12 @@ impl Emitter<'_> {
         self.emit_link(JUMP, target);
     }
 
-    /// Emits the last instruction of the block, and the link that follows it if it is not taken.
-    fn emit_final_jump(&mut self, instruction: &GuestInstruction) {
-        self.emit_jump(instruction);
-        if instruction.class == InstructionClass::ConditionalJump {
-            self.emit_link(JUMP, instruction.decoded.next_ip());
-        }
-    }
-
-    fn emit_counted_jump(&mut self, instruction: &GuestInstruction) {
-        let exhausted = self.emit_count_preserving_rcx();
-        self.emit_final_jump(instruction);
-        self.bind_label(exhausted);
-        self.emit_slice_end(instruction, SavedRegisters::Rcx);
-    }
-
-    /// Counts `jump` before `comparison`, which overwrites the flags of the count on both paths.
-    fn emit_comparison_and_jump(&mut self, comparison: &GuestInstruction, jump: &GuestInstruction) {
-        let bytes = self.block.get_bytes(comparison);
-        self.cache.code.write_relative(&[0x48, 0xff, 0x0d], REMAINING_COUNT); // dec qword
-        let exhausted = self.emit_short_jump(0x78); // js
-        self.cache.code.write_bytes(bytes);
-        self.emit_final_jump(jump);
-        self.bind_label(exhausted);
-        self.cache.code.write_bytes(bytes);
-        self.emit_slice_end(jump, SavedRegisters::None);
-    }
-
     /// Saves rcx and r11, and loads the target of an indirect jump, an indirect call or a return into r11.
     fn emit_target_load(&mut self, instruction: &GuestInstruction) {
         let (decoded, bytes) = (&instruction.decoded, self.block.get_bytes(instruction));
         self.cache.code.write_save_registers();
         if instruction.class == InstructionClass::Return {
-            self.cache.add_origin(decoded.ip(), None);
+            self.cache.add_origin(decoded.ip(), SavedRegisters::None);
             return self.cache.code.write_bytes(&[0x4c, 0x8b, 0x1c, 0x24]); // mov r11, [rsp]
         }
         let opcode_index = bytes.iter().position(|&byte| byte == 0xff).expect("it has that opcode");
@@ -278,75 +355,65 @@ impl Emitter<'_> {
             encoding.extend([0x4c | rex, 0x8b, bytes[opcode_index + 1] & 0xc7 | 3 << 3]);
             encoding.extend(&bytes[opcode_index + 2..]);
         }
-        self.cache.add_origin(decoded.ip(), Some(R11));
+        self.cache.add_origin(decoded.ip(), SavedRegisters::RcxAndR11);
         self.cache.code.write_bytes(&encoding);
     }
 
-    fn emit_indirect_jump(&mut self, instruction: &GuestInstruction) {
-        self.emit_target_load(instruction);
-        let exhausted = instruction.is_counted.then(|| self.emit_count());
-        let code = &mut self.cache.code;
-        if instruction.class == InstructionClass::Return {
-            if let argument_bytes @ 1.. = instruction.decoded.stack_pointer_increment() - 8 {
-                code.write_bytes(&[0x48, 0x8d, 0xa4, 0x24]); // lea rsp, [rsp + argument_bytes]
-                code.write_bytes(&argument_bytes.to_le_bytes());
-            }
-            // A host `ret` keeps the return predictor right. It pops the table, so the stack is not written.
-            code.write_table_index(RETURN_TABLE);
-            code.write_bytes(&[0x48, 0x8d, 0x0c, 0xcd, 0, 0, 0, 0]); // lea rcx, [rcx * 8]
-            code.write_bytes(&[0x48, 0x87, 0xcc, 0xc3]); // xchg rsp, rcx; ret
-        } else {
-            code.write_lookup();
+    fn emit_indirect_jump(&mut self, instruction: &GuestInstruction, needs_count: bool) {
+        let decoded = &instruction.decoded;
+        if decoded.code() == Code::Retnq && !needs_count {
+            self.cache.code.write_save_registers();
+            self.cache.add_origin(decoded.ip(), SavedRegisters::None);
+            self.cache.code.write_bytes(&[0x41, 0x5b]); // pop r11
+            return self.cache.code.write_lookup();
         }
-        if let Some(exhausted) = exhausted {
-            self.bind_label(exhausted);
-            self.emit_slice_end(instruction, SavedRegisters::RcxAndR11);
+        let count =
+            needs_count.then(|| self.create_count_exit(instruction, SavedRegisters::RcxAndR11));
+        self.emit_target_load(instruction);
+        let code = &mut self.cache.code;
+        let exhausted = count.map(|(counter, exit)| (code.write_count(counter), exit));
+        if instruction.class == InstructionClass::Return {
+            code.write_bytes(&[0x48, 0x8d, 0xa4, 0x24]); // lea rsp, [rsp + increment]
+            code.write_bytes(&decoded.stack_pointer_increment().to_le_bytes());
+        }
+        code.write_lookup();
+        if let Some((jump_end, exit)) = exhausted {
+            code.bind_label(jump_end);
+            code.write_relative(JUMP, exit);
         }
     }
 
-    /// Emits a host call, whose trampoline replaces the return address with that of the guest. Returns the link
-    /// that follows the return.
-    fn emit_call(&mut self, instruction: &GuestInstruction) -> u32 {
-        const STORE_AND_CALL_BYTES: u64 = 15;
-        let (decoded, return_address) = (&instruction.decoded, instruction.decoded.next_ip());
-        let is_indirect = instruction.class == InstructionClass::IndirectCall;
-        if is_indirect {
+    /// Emits a call in [`CallMode::Jump`].
+    fn emit_push_and_jump(&mut self, instruction: &GuestInstruction) {
+        let decoded = &instruction.decoded;
+        if instruction.class == InstructionClass::IndirectCall {
             self.emit_target_load(instruction);
-        }
-
-        let trampolines = &mut self.cache.trampolines;
-        let trampoline;
-        if let Ok(value) = i32::try_from(return_address) {
-            trampoline = trampolines.address;
-            trampolines.write_bytes(&[0x48, 0xc7, 0x04, 0x24]); // mov qword [rsp], value
-            trampolines.write_bytes(&value.to_le_bytes());
+            self.cache.write_push(decoded.ip(), decoded.next_ip(), SavedRegisters::RcxAndR11);
+            self.cache.code.write_lookup();
         } else {
-            // The guest may have turned alignment checks on.
-            let literal = trampolines.address.next_multiple_of(8);
-            (trampolines.address, trampoline) = (literal, literal + 8);
-            trampolines.write_bytes(&return_address.to_le_bytes());
-            trampolines.write_bytes(&[0x48, 0x8d, 0x64, 0x24, 8]); // lea rsp, [rsp + 8]
-            trampolines.write_relative(&[0xff, 0x35], literal); // push qword
+            self.cache.write_push(decoded.ip(), decoded.next_ip(), SavedRegisters::None);
+            self.cache.write_link(decoded.near_branch_target());
         }
-        if is_indirect {
-            trampolines.write_lookup();
-        } else {
-            trampolines.write_relative(JUMP, 0);
-            let site_end = trampolines.address;
-            self.cache.create_link(site_end, false, decoded.near_branch_target());
-        }
+    }
 
-        // All addresses in the cache have the same upper half.
-        let landing = self.cache.code.address + STORE_AND_CALL_BYTES;
-        let entry = get_table_entry(RETURN_TABLE, return_address);
-        self.cache.code.write_store_constant(entry, landing as u32);
-        self.cache.add_origin(decoded.ip(), is_indirect.then_some(R11));
-        let code = &mut self.cache.code;
-        code.write_relative(&[0xe8], trampoline);
-        assert_eq!(code.address, landing);
-        code.write_bytes(&[0x48, 0x8d, 0x61, 8]); // lea rsp, [rcx + 8]
-        code.write_comparison(return_address, self.cache.lookup_routine);
-        code.write_restore_registers();
-        self.emit_link(JUMP, return_address)
+    /// Emits a host call, as [`super::calls`] describes. Returns the link that follows the return, unless it is
+    /// connected.
+    fn emit_host_call(&mut self, instruction: &GuestInstruction) -> Option<u32> {
+        let (decoded, return_address) = (&instruction.decoded, instruction.decoded.next_ip());
+        if instruction.class == InstructionClass::IndirectCall {
+            self.emit_target_load(instruction);
+            self.cache.code.write_constant(RCX, return_address);
+            self.cache.code.write_store(RETURN_ADDRESS, RCX);
+            self.cache.code.write_table_index(CALL_TABLE);
+            self.cache.add_origin(decoded.ip(), SavedRegisters::RcxAndR11);
+            self.cache.code.write_bytes(&[0xff, 0x14, 0xcd, 0, 0, 0, 0]); // call [rcx * 8]
+        } else {
+            self.cache.code.write_store(SAVED_RCX, RCX);
+            self.cache.code.write_constant(RCX, return_address);
+            self.cache.add_origin(decoded.ip(), SavedRegisters::Rcx);
+            self.cache.write_direct_call(decoded.near_branch_target());
+        }
+        self.cache.code.write_continuation();
+        self.cache.write_link(return_address)
     }
 }

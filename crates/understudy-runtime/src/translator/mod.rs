@@ -7,23 +7,27 @@
 
 mod block;
 mod cache;
+mod calls;
+mod counters;
 mod emit;
 mod repetition;
 mod stress;
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use iced_x86::InstructionInfoFactory;
 
 use self::block::{Block, InstructionClass, MAX_INSTRUCTION_BYTES};
 pub use self::cache::get_memory_bound;
 use self::cache::{
-    CodeCache, EXIT_INDEX, ExitKind, MISS_INDEX, MISSING_TARGET, NO_INDEX, R11, REMAINING_COUNT,
-    SAVED_BASE, SAVED_R11, SAVED_RCX,
+    Breakpoint, CALL_MISS_INDEX, CALL_TABLE, CodeCache, EXIT_INDEX, ExitKind, JUMP_MISS_INDEX,
+    JUMP_TABLE, MISSING_TARGET, NO_INDEX, SavedRegisters, get_address,
 };
+use self::calls::CallMode;
 use self::emit::Emitter;
 pub use self::stress::enable_stress_mode;
-use crate::cpu::{self, CODE_CACHE, Context, Exit};
+use crate::cpu::{self, Context, Exit};
 use crate::memory::{AddressSpace, align_down, code_watch};
 
 /// A page that changes this often in one period is no longer watched. Its blocks check their bytes instead.
@@ -31,7 +35,7 @@ const MAX_PAGE_CHANGE_COUNT: u32 = 64;
 /// The length of that period, in ticks of the CPU timer.
 const CHANGE_PERIOD_TICK_COUNT: u64 = 64;
 
-/// The steps without translated code after which the cache is freed.
+/// The steps without a whole slice or a translated tick after which the cache is freed.
 const MAX_IDLE_STEP_COUNT: u32 = 4_096;
 
 /// What the dispatcher does with the thread, which is at a guest instruction.
@@ -40,8 +44,10 @@ enum Dispatch {
     Enter,
     /// Runs its block, after connecting the link with this index.
     Connect(u32),
-    /// Runs its block, after adding it to the targets of indirect jumps.
-    AddJumpTarget,
+    /// Runs its block, after connecting the call that ends at this offset in the cache.
+    ConnectCall { site_end: u32 },
+    /// Runs its block, after adding it to the table at this address.
+    AddTarget { table: u64 },
     /// Runs one instruction natively, without counting it.
     Step,
     /// Runs a part of the long repetition at which it is, with the code at `host_address`.
@@ -54,10 +60,16 @@ enum Dispatch {
 #[derive(Default)]
 pub struct Translator {
     cache: Option<Box<(CodeCache, InstructionInfoFactory)>>,
+    /// The mode of the next cache. A program that was too large for the first mode keeps the second.
+    call_mode: CallMode,
+    /// See [`Self::run_to_address`].
+    stop_address: Option<u64>,
     /// How often each page has changed in the current period.
     page_change_counts: BTreeMap<u64, u32>,
     period_end_tick: u64,
     idle_step_count: u32,
+    /// See [`Emitter::forward_links`]. It keeps its allocation between translations.
+    forward_links: Vec<(u64, u32)>,
 }
 
 impl std::fmt::Debug for Translator {
@@ -76,7 +88,7 @@ impl Translator {
         resume_address: u64,
         remaining_count: &mut u64,
     ) -> Option<Exit> {
-        (context.registers.rip, self.idle_step_count) = (resume_address, 0);
+        context.registers.rip = resume_address;
         let (mut dispatch, start_tick) = (Dispatch::Enter, cpu::get_tick_count());
         loop {
             dispatch = match dispatch {
@@ -85,13 +97,11 @@ impl Translator {
                     None if cpu::get_tick_count() == start_tick => Dispatch::Enter,
                     exit => return exit.or(Some(Exit::Tick)),
                 },
-                Dispatch::Repeat { host_address, element_bytes } => self.run_repetition(
-                    context,
-                    memory,
-                    host_address,
-                    element_bytes,
-                    remaining_count,
-                ),
+                Dispatch::Repeat { host_address, element_bytes } => {
+                    let count =
+                        if self.stop_address.is_some() { &mut 0 } else { &mut *remaining_count };
+                    self.run_repetition(context, memory, host_address, element_bytes, count)
+                }
                 dispatch => match self.resolve_block(context.registers.rip, memory, dispatch) {
                     Ok(address) => self.run_cache(context, memory, address, remaining_count),
                     Err((class, next_address)) => {
@@ -102,12 +112,33 @@ impl Translator {
         }
     }
 
-    /// Counts a step, and frees the cache of a program that no longer needs it.
+    /// Like [`Self::run_slice`] from the `rip` of `context`, but it also stops at a counted instruction at
+    /// `stop_address`, and at each counted iteration of a repetition.
+    pub fn run_to_address(
+        &mut self,
+        context: &mut Context,
+        memory: &mut AddressSpace,
+        stop_address: u64,
+        remaining_count: &mut u64,
+    ) -> Option<Exit> {
+        self.stop_address = Some(stop_address);
+        let exit = self.run_slice(context, memory, context.registers.rip, remaining_count);
+        self.stop_address = None;
+        exit
+    }
+
+    /// Keeps the cache for another [`MAX_IDLE_STEP_COUNT`] steps.
+    pub fn record_use(&mut self) {
+        self.idle_step_count = 0;
+    }
+
+    /// Counts a step, and frees the cache once when it has become idle. What the short runs of other threads
+    /// translate afterwards is little, and stays.
     pub fn finish_step(&mut self) {
-        if self.cache.is_some() {
+        if self.cache.is_some() && self.idle_step_count < MAX_IDLE_STEP_COUNT {
             self.idle_step_count += 1;
-            if self.idle_step_count >= MAX_IDLE_STEP_COUNT {
-                *self = Self::default();
+            if self.idle_step_count == MAX_IDLE_STEP_COUNT {
+                (self.cache, self.page_change_counts) = Default::default();
             }
         }
     }
@@ -115,6 +146,9 @@ impl Translator {
     /// Removes the blocks of pages that have changed. Returns false if the whole cache was flushed instead.
     fn remove_stale_blocks(&mut self) -> bool {
         let cache = self.cache.as_deref_mut().map(|(cache, _)| cache);
+        if cache.as_ref().is_some_and(|cache| cache.exceeds_jump_mode()) {
+            self.call_mode = CallMode::ShadowStack;
+        }
         let Some(cache) = cache.filter(|it| it.has_capacity() && !stress::is_flush_due()) else {
             self.cache = None;
             return false;
@@ -140,14 +174,16 @@ impl Translator {
         dispatch: Dispatch,
     ) -> Result<u64, (InstructionClass, u64)> {
         let has_kept_cache = self.remove_stale_blocks();
-        let (cache, factory) = &mut **(self.cache)
-            .get_or_insert_with(|| Box::new((CodeCache::new(), InstructionInfoFactory::new())));
+        let (cache, factory) = &mut **self.cache.get_or_insert_with(|| {
+            let call_mode = stress::draw_call_mode().unwrap_or(self.call_mode);
+            Box::new((CodeCache::new(call_mode), InstructionInfoFactory::new()))
+        });
         let mut link = match dispatch {
             Dispatch::Connect(link) if has_kept_cache => Some(link),
-            Dispatch::AddJumpTarget => {
-                let link = cache.add_jump_target(address);
-                cache.find_block(address).is_none().then_some(link)
+            Dispatch::ConnectCall { site_end } if has_kept_cache => {
+                cache.connect_call(site_end, address)
             }
+            Dispatch::AddTarget { table } => cache.add_target(table, address),
             _ => None,
         };
         if let Some(host_address) = cache.find_block(address) {
@@ -157,8 +193,12 @@ impl Translator {
 
         // The block after a call follows the code for its return, which saves a jump.
         let (host_address, mut start) = (cache.code.address, address);
+        self.forward_links.clear();
         loop {
-            let result = translate_block(cache, factory, &self.page_change_counts, memory, start);
+            let (change_counts, forward_links) =
+                (&self.page_change_counts, &mut self.forward_links);
+            let result =
+                translate_block(cache, factory, change_counts, forward_links, memory, start);
             let return_link = match result {
                 Err(error) if start == address => return Err(error),
                 Err(_) => break,
@@ -167,10 +207,7 @@ impl Translator {
             link.map(|link| cache.connect_link(link));
             let Some(return_link) = return_link else { break };
             (link, start) = (Some(return_link), cache.get_exit(return_link).target);
-            if align_down(start) != align_down(address)
-                || cache.find_block(start).is_some()
-                || !cache.has_capacity()
-            {
+            if align_down(start) != align_down(address) || !cache.has_capacity() {
                 break;
             }
         }
@@ -186,17 +223,22 @@ impl Translator {
         remaining_count: &mut u64,
     ) -> Dispatch {
         let (cache, _) = self.cache.as_deref_mut().expect("resolve_block has created the cache");
-        cache.write_variable(REMAINING_COUNT, *remaining_count);
-        cache.write_variable(EXIT_INDEX, NO_INDEX.into());
+        cache.set_remaining_count(*remaining_count, self.stop_address);
+        let (mut breakpoint, mut follows_early_count) = (None, false);
         let dispatch = loop {
             let exit = cpu::run_translation(context, memory, host_address);
             let registers = &mut context.registers;
             if exit == Exit::GateCall {
-                break leave_cache(cache, context);
+                match leave_cache(cache, context, &mut breakpoint) {
+                    Break(dispatch) => break dispatch,
+                    Continue(offset) => host_address = get_address(offset),
+                }
+                continue;
             }
             match (exit, cache.find_origin(registers.rip)) {
                 (Exit::Tick, Some(origin)) if origin.copied_length > 0 => {
                     registers.rip = origin.guest_address;
+                    follows_early_count = origin.follows_early_count;
                     break Dispatch::Stop(Some(exit));
                 }
                 (Exit::Tick, _) => host_address = registers.rip,
@@ -204,47 +246,56 @@ impl Translator {
                 (Exit::Fault(fault), Some(origin)) => {
                     code_watch::resolve_fault(fault.address);
                     registers.rip = origin.guest_address;
-                    if let Some(number) = origin.saved_register {
-                        let variable = if number == R11 { SAVED_R11 } else { SAVED_BASE };
-                        registers.set_by_number(number, cache.read_variable(variable));
-                    }
+                    follows_early_count = origin.follows_early_count;
+                    cache.restore_registers(origin.saved_registers, registers);
                     break Dispatch::Step;
                 }
                 _ => panic!("translated code at {:#x} stopped with {exit:x?}", registers.rip),
             }
         };
-        // The count before a comparison ends at -1.
-        *remaining_count = (cache.read_variable(REMAINING_COUNT) as i64).max(0) as u64;
+        *remaining_count = cache.get_remaining_count(follows_early_count || breakpoint.is_some());
         dispatch
     }
 }
 
-/// Restores the guest registers after translated code has entered the call gate.
-fn leave_cache(cache: &mut CodeCache, context: &mut Context) -> Dispatch {
+/// Restores the guest registers after translated code has entered the call gate. Returns the offset in the cache at
+/// which the thread continues, if it has yet to reach `breakpoint`.
+fn leave_cache(
+    cache: &mut CodeCache,
+    context: &mut Context,
+    breakpoint: &mut Option<Breakpoint>,
+) -> ControlFlow<Dispatch, u32> {
     let (index, registers) = (cache.read_variable(EXIT_INDEX) as u32, &mut context.registers);
     if index == NO_INDEX {
-        return Dispatch::Stop(Some(Exit::GateCall));
+        return Break(Dispatch::Stop(Some(Exit::GateCall)));
     }
-    (registers.rcx, registers.r11) =
-        (cache.read_variable(SAVED_RCX), cache.read_variable(SAVED_R11));
-    if index == MISS_INDEX {
+    cache.restore_registers(SavedRegisters::RcxAndR11, registers);
+    if let JUMP_MISS_INDEX | CALL_MISS_INDEX = index {
         registers.rip = cache.read_variable(MISSING_TARGET);
-        return Dispatch::AddJumpTarget;
+        let table = if index == JUMP_MISS_INDEX { JUMP_TABLE } else { CALL_TABLE };
+        return Break(Dispatch::AddTarget { table });
     }
     let exit = cache.get_exit(index);
     registers.rip = exit.target;
-    match exit.kind {
+    Break(match exit.kind {
         ExitKind::Link { .. } => Dispatch::Connect(index),
-        ExitKind::SliceEnd => Dispatch::Stop(None),
-        ExitKind::RepetitionStart { offset, element_bytes } => {
-            Dispatch::Repeat { host_address: CODE_CACHE.start + u64::from(offset), element_bytes }
+        ExitKind::Call => Dispatch::ConnectCall { site_end: exit.offset },
+        ExitKind::Count => Dispatch::Stop(None),
+        // The block at the counted instruction stops the thread, unless that instruction faults.
+        ExitKind::EarlyCount { .. } if breakpoint.is_some() => Dispatch::Enter,
+        ExitKind::EarlyCount { length } => {
+            *breakpoint = Some(cache.insert_breakpoint(exit.offset + u32::from(length), index));
+            return Continue(exit.offset);
+        }
+        ExitKind::RepetitionStart { element_bytes } => {
+            Dispatch::Repeat { host_address: get_address(exit.offset), element_bytes }
         }
         ExitKind::RepetitionEnd => Dispatch::Enter,
         ExitKind::ChangedCode => {
             cache.remove_block(exit.target);
             Dispatch::Enter
         }
-    }
+    })
 }
 
 fn prepare_untranslated(
@@ -270,6 +321,7 @@ fn translate_block(
     cache: &mut CodeCache,
     factory: &mut InstructionInfoFactory,
     page_change_counts: &BTreeMap<u64, u32>,
+    forward_links: &mut Vec<(u64, u32)>,
     memory: &AddressSpace,
     start: u64,
 ) -> Result<Option<u32>, (InstructionClass, u64)> {
@@ -293,7 +345,7 @@ fn translate_block(
         code_watch::watch_page(page, protection, !needs_check(page));
     }
     cache.begin_block(start, pages);
-    let mut emitter = Emitter { cache, factory, block: &block };
+    let mut emitter = Emitter { cache, factory, block: &block, is_checked, forward_links };
     if is_checked {
         emitter.emit_code_check(memory);
     }

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use super::Translator;
+use super::calls::CallMode;
 use crate::cpu::{self, Context, Exit};
 use crate::memory::AddressSpace;
 
@@ -34,6 +35,12 @@ fn draw_number(bound: u32) -> u32 {
 
 pub(super) fn is_flush_due() -> bool {
     IS_ENABLED.load(Relaxed) && draw_number(FLUSH_INTERVAL) == 0
+}
+
+/// Returns the mode of a new cache if the stress mode is on.
+pub(super) fn draw_call_mode() -> Option<CallMode> {
+    let modes = [CallMode::Jump, CallMode::ShadowStack];
+    IS_ENABLED.load(Relaxed).then(|| modes[draw_number(2) as usize])
 }
 
 impl Translator {

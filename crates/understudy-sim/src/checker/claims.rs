@@ -4,61 +4,89 @@ use std::collections::BTreeSet;
 
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::program::ExitStatus;
-use understudy_protocol::records::{MatchOutcome, MatchRecord, ReconfigurationCause, Separation};
+use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, ReconfigurationCause};
 
 use super::members::{VERIFIED_COPY_COUNT, check_quorum};
+use super::placement::count_close_pairs;
 use super::{Violation, check};
-use crate::scenario::Promises;
+use crate::runner::RecordKind;
 use crate::world::World;
 
-/// Counts the pairs of members of `record` that share a rack, and those that share a zone or a rack.
-fn count_close_pairs(record: &MatchRecord) -> [usize; 2] {
-    let members = record.list_members();
-    let separations = members.clone().enumerate().flat_map(|(index, member)| {
-        members.clone().take(index).map(|other| other.host.get_separation(&member.host))
-    });
-    [Separation::SameRack, Separation::SameZone]
-        .map(|limit| separations.clone().filter(|separation| *separation <= limit).count())
+/// Returns how `record` differs from `previous`.
+pub(crate) fn classify_record(previous: Option<&MatchRecord>, record: &MatchRecord) -> RecordKind {
+    match previous {
+        None => RecordKind::Start,
+        Some(_) if record.end.is_some() => RecordKind::End,
+        Some(previous) if previous.primary != record.primary => RecordKind::Takeover,
+        Some(previous) if has_all_members(record, previous) => {
+            let keeps_order =
+                previous.list_members().zip(record.list_members()).all(|(a, b)| a == b);
+            if keeps_order { RecordKind::Addition } else { RecordKind::Exchange }
+        }
+        Some(_) => RecordKind::Removal,
+    }
+}
+
+/// Returns whether `record` names each member of `other`.
+fn has_all_members(record: &MatchRecord, other: &MatchRecord) -> bool {
+    other.list_members().all(|member| record.list_members().any(|it| it == member))
+}
+
+/// Returns whether `record` may replace `previous`.
+fn is_successor(previous: &MatchRecord, record: &MatchRecord) -> bool {
+    let is_next_epoch = record.epoch == previous.epoch.get_next()
+        && has_all_members(previous, record)
+        && has_all_members(record, previous);
+    let is_change_within_epoch = (record.epoch, &record.primary)
+        == (previous.epoch, &previous.primary)
+        && record.end.is_none()
+        && record != previous;
+    previous.end.is_none() && (is_next_epoch || is_change_within_epoch)
 }
 
 impl World {
-    /// Checks a `record` that a primary stores again. An end may follow it in `history`, which the members then
-    /// record again.
+    /// Checks a `record` that a primary stores again after a data loss. `history` has all earlier records.
     pub fn check_restoration(
         &self,
+        match_index: usize,
         history: &[MatchRecord],
         record: &MatchRecord,
     ) -> Result<(), Violation> {
-        let latest = history.iter().rfind(|record| record.end.is_none());
-        check!(latest == Some(record), OrderedEpochs, "{record:?} is restored after {latest:?}");
-        Ok(())
+        // An end keeps its epoch, which the operator's acceptance of the loss may have passed.
+        check!(
+            (record.end.is_some() || history.iter().all(|it| it.epoch < record.epoch))
+                && history.iter().any(|it| it.primary == record.primary),
+            OrderedEpochs,
+            "{record:?} is restored after {:?}",
+            history.last()
+        );
+        self.check_released_state(match_index, &self.find_members(record))
+    }
+
+    /// Checks that two of `members` have produced all output that was released.
+    fn check_released_state(&self, match_index: usize, members: &[usize]) -> Result<(), Violation> {
+        check_quorum(members, VERIFIED_COPY_COUNT, |it| self.check_member_state(match_index, it))
+    }
+
+    fn check_member_state(&self, match_index: usize, member: usize) -> Result<(), Violation> {
+        self.check_member_console(member)?;
+        let mut players = self.matches[match_index].players.iter();
+        players.try_for_each(|player| self.check_member_holds(member, *player, 0))
     }
 
     /// Checks a `record` that the arbiter is about to store.
-    pub fn check_claim(
-        &mut self,
-        match_index: usize,
-        record: &MatchRecord,
-    ) -> Result<(), Violation> {
-        let followers = record.list_followers().map(|member| member.replica).collect();
-        self.matches[match_index].history.epoch_followers.push((record.epoch, followers));
+    pub fn check_claim(&self, match_index: usize, record: &MatchRecord) -> Result<(), Violation> {
         let (previous, members) = (self.arbiter.get_record(match_index), self.find_members(record));
         check!(
-            previous.map_or(record.epoch == Epoch(1), |it| self.is_successor(it, record)),
+            previous.map_or(record.epoch == Epoch(1), |it| is_successor(it, record)),
             OrderedEpochs,
             "{record:?} follows {previous:?}"
         );
         let host_names: BTreeSet<_> = record.list_members().map(|it| &it.host.name).collect();
         check!(host_names.len() == members.len(), P1, "{record:?} has two members on one host");
-        // Among more than two members, a follower may hold records that it has not run.
-        let required_count = if members.len() == 2 { VERIFIED_COPY_COUNT } else { 1 };
-        check_quorum(&members, required_count, |member| {
-            self.check_member_console(member)?;
-            let mut players = self.matches[match_index].players.iter();
-            players.try_for_each(|player| self.check_member_holds(member, *player, 0))
-        })?;
-        if record.end.is_some() {
-            return self.check_end(match_index, record, &members);
+        self.check_released_state(match_index, &members)?;
+        if let Some(end) = &record.end {
+            return self.check_end(match_index, end, &members);
         }
         for member in &members {
             let history = &self.slots[*member].history;
@@ -68,33 +96,34 @@ impl World {
                 "the record names slot {member}, which has discarded itself"
             );
         }
-        previous.cloned().map_or(Ok(()), |it| self.check_reconfiguration(match_index, &it, record))
+        previous.map_or(Ok(()), |it| self.check_reconfiguration(match_index, it, record))
     }
 
-    /// Returns whether `record` may replace `previous`.
-    fn is_successor(&self, previous: &MatchRecord, record: &MatchRecord) -> bool {
-        let is_next_epoch = record.epoch == previous.epoch.get_next()
-            && previous.list_members().any(|it| it.replica == record.primary.replica);
-        let is_change_within_epoch = self.scenario.promises == Promises::Quorum
-            && (record.epoch, &record.primary) == (previous.epoch, &previous.primary)
-            && record.list_followers().ne(previous.list_followers());
-        previous.end.is_none() && (is_next_epoch || is_change_within_epoch)
+    /// Notes a `record` that the arbiter is about to store, by a claim or a restoration.
+    pub fn observe_stored_record(&mut self, match_index: usize, record: &MatchRecord) {
+        let kind = classify_record(self.arbiter.get_record(match_index), record);
+        let members = self.find_members(record);
+        for slot in self.list_members(match_index).iter().filter(|it| !members.contains(it)) {
+            self.slots[*slot].history.omitted_at = Some(self.now);
+        }
+        for slot in &members {
+            self.slots[*slot].history.omitted_at = None;
+        }
+        let history = &mut self.matches[match_index].history;
+        let followers = record.list_followers().map(|member| member.replica).collect();
+        history.epoch_followers.push((record.epoch, followers));
+        history.reconfiguration_count += u64::from(kind.is_reconfiguration());
     }
 
     fn check_end(
         &self,
         match_index: usize,
-        record: &MatchRecord,
+        end: &MatchEnd,
         members: &[usize],
     ) -> Result<(), Violation> {
-        let Some(end) = &record.end else { return Ok(()) };
         let history = &self.matches[match_index].history;
         match &end.outcome {
-            MatchOutcome::Lost => check!(
-                self.is_quorum_destroyed(members),
-                NoLoss,
-                "the match is recorded as lost, but a seal quorum of the slots {members:?} is intact"
-            ),
+            MatchOutcome::Lost => self.check_loss(members)?,
             MatchOutcome::Ended(ExitStatus::Aborted(_)) if history.is_abort_requested => check!(
                 !history.has_announced_exit,
                 P1,
@@ -102,96 +131,88 @@ impl World {
             ),
             MatchOutcome::Ended(status) => check_quorum(members, VERIFIED_COPY_COUNT, |member| {
                 check!(
-                    self.slots[member].process.program.exit_status.as_ref() == Some(status)
-                        || (member == members[0] && self.is_exit_of_aborted_follower(members)),
+                    self.slots[member].process.program.exit_status.as_ref() == Some(status),
                     P1,
                     "the match is recorded as ended, but slot {member} has not reached the exit"
                 );
-                Ok(())
+                // Other damage may have had no effect before the exit.
+                match self.slots[member].process.program.is_crashing {
+                    true => self.check_prevailing_state(member),
+                    false => Ok(()),
+                }
             })?,
         }
-        if end.final_replica == Some(record.primary.replica) {
-            let length = self.slots[members[0]].process.program.console.len() as u64;
-            // A backup without a process records a lower bound, and the primary adds the rest.
-            let is_lower_bound = self.slots[members[1]].process.is_dead;
-            check!(
-                (end.artifact_lengths)
-                    .is_some_and(|it| it[0] == length || (is_lower_bound && it[0] < length)),
-                P1,
-                "{end:?} has the files of the primary without its {length} bytes of console output"
-            );
-        }
+        // A forced stop names no step, so its files are checked when they are exported.
+        let Some(replica) = end.final_replica.filter(|_| end.final_state.is_some()) else {
+            return Ok(());
+        };
+        self.check_final_files(
+            self.slots_by_replica[&replica],
+            end.artifact_lengths.unwrap_or_default(),
+        )
+    }
+
+    /// Checks the files that the replica in `slot` exports, with the lengths that it reports for them.
+    pub fn check_export(&mut self, slot: usize) -> Result<(), Violation> {
+        self.slots[slot].history.has_exported_files = true;
+        let state = &self.slots[slot];
+        let lengths = state.get_replica().get_exported_lengths();
+        let end = self.arbiter.get_record(state.match_index).and_then(|it| it.end.as_ref());
+        let stored_length = self.hosts[state.host].disk.console_lengths.get(&state.match_index);
+        check!(
+            state.process.is_idle()
+                && end.and_then(|end| end.artifact_lengths).is_none_or(|it| it[0] <= lengths[0])
+                && stored_length.copied().unwrap_or_default() >= lengths[0],
+            P1,
+            "slot {slot} exports files for {lengths:?} after {end:?}, and has stored {stored_length:?}"
+        );
+        self.check_final_files(slot, lengths)
+    }
+
+    /// Checks that the process in `slot` has run all released steps, and exactly those of `lengths`.
+    fn check_final_files(&self, slot: usize, lengths: [u64; 2]) -> Result<(), Violation> {
+        self.check_member_state(self.slots[slot].match_index, slot)?;
+        let length = self.slots[slot].process.program.console.len() as u64;
+        check!(
+            lengths[0] == length,
+            P1,
+            "the files of slot {slot} come with {lengths:?} instead of its {length} bytes of console output"
+        );
         Ok(())
     }
 
     /// Checks that the change from `previous` to `record` has a reason.
     fn check_reconfiguration(
-        &mut self,
+        &self,
         match_index: usize,
         previous: &MatchRecord,
         record: &MatchRecord,
     ) -> Result<(), Violation> {
-        let (previous_members, members) = (self.find_members(previous), self.find_members(record));
-        for slot in previous_members.iter().filter(|slot| !members.contains(slot)) {
-            self.slots[*slot].history.omitted_at = Some(self.now);
+        let (kind, previous_members) =
+            (classify_record(Some(previous), record), self.find_members(previous));
+        if kind == RecordKind::Takeover {
+            self.check_migration(record, previous_members[0])?;
         }
-        self.check_migration(match_index, record, &previous_members)?;
-        let states: BTreeSet<_> = (previous_members.iter())
-            .map(|slot| &self.slots[*slot].process.program)
-            .map(|program| (program.noise_hash, program.damage_hash))
-            .collect();
-        let separates_members = !matches!(
-            previous.cause,
-            ReconfigurationCause::Start | ReconfigurationCause::Migration
-        ) && count_close_pairs(record) < count_close_pairs(previous)
-            && record.cause == ReconfigurationCause::Migration;
-        let adds_member = record.epoch == previous.epoch
-            && previous_members.iter().all(|slot| members.contains(slot));
-        let state = &mut self.matches[match_index];
-        state.history.reconfiguration_count += u64::from(!adds_member);
+        let separates_members = record.cause == ReconfigurationCause::Migration
+            && kind == RecordKind::Removal
+            && count_close_pairs(record) != count_close_pairs(previous);
+        let state = &self.matches[match_index];
         // A drift may reach the output long after its fault.
-        let has_drifted = record.cause == ReconfigurationCause::Drift && states.len() > 1;
+        let has_drifted = record.cause == ReconfigurationCause::Drift
+            && self.has_different_states(&previous_members);
         let is_disturbed =
             self.disturbances.ends_at.is_some() && (!state.history.is_settled || has_drifted);
         let is_preempted = state.plan.preemption_tick.is_some()
-            && matches!(record.cause, ReconfigurationCause::Preemption);
+            && matches!(
+                record.cause,
+                ReconfigurationCause::Preemption | ReconfigurationCause::Drift
+            );
         check!(
-            is_disturbed || is_preempted || separates_members || adds_member,
+            is_disturbed || is_preempted || separates_members || kind == RecordKind::Addition,
             NoFalseReconfiguration,
             "epoch {} of match {match_index} has the cause {:?}",
             record.epoch,
             record.cause
-        );
-        Ok(())
-    }
-
-    /// Checks that a migration in `record` keeps the memory of the first of `previous_members`.
-    fn check_migration(
-        &self,
-        match_index: usize,
-        record: &MatchRecord,
-        previous_members: &[usize],
-    ) -> Result<(), Violation> {
-        let members = self.find_members(record);
-        let primary = &self.slots[previous_members[0]];
-        let leaving = previous_members.iter().find(|slot| !members.contains(slot));
-        let requested_at = leaving.and_then(|slot| self.slots[*slot].history.first_migration_at);
-        // A repair that follows the seal of a migration keeps its cause, and may copy from the backup.
-        let checked_member = match members[0] == previous_members[0] {
-            true => {
-                *members.iter().find(|it| !previous_members.contains(it)).unwrap_or(&members[1])
-            }
-            false => members[0],
-        };
-        check!(
-            record.cause != ReconfigurationCause::Migration
-                || requested_at <= Some(self.matches[match_index].history.damaged_at)
-                || primary.process.program.exit_status.is_some()
-                || self.slots[checked_member].process.program.damage_hash
-                    == primary.process.program.damage_hash,
-            VerifiedMigration,
-            "epoch {} names slot {checked_member}, whose memory differs",
-            record.epoch
         );
         Ok(())
     }

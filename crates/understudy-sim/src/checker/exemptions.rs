@@ -1,7 +1,6 @@
 //! Which matches a fault touches. P5 is suspended only for those.
 
 use crate::network::{Node, Selector};
-use crate::scenario::Promises;
 use crate::time::Time;
 use crate::world::World;
 
@@ -11,8 +10,6 @@ pub(crate) struct ImpairedPaths {
     pub source: Selector,
     pub destination: Selector,
     pub drained_at: Time,
-    /// Whether a running host can look failed, or miss the wait for another rack.
-    pub is_severe: bool,
     /// Whether they are the paths of one host, and only lose up to 30% of their packets.
     pub is_lossy_link: bool,
 }
@@ -43,23 +40,28 @@ impl World {
         }
     }
 
-    /// Returns whether a path between two of `hosts`, or between one and the players or the arbiter, is impaired.
-    pub(super) fn has_impaired_path(&self, hosts: &[usize]) -> bool {
+    /// Lists the impairments of the paths between two of `hosts`, or between one and the players or the arbiter.
+    pub(super) fn list_impairments(
+        &self,
+        hosts: &[usize],
+    ) -> impl Iterator<Item = &ImpairedPaths> + Clone {
         let nodes =
             || hosts.iter().map(|host| Node::Host(*host)).chain([Node::Players, Node::Arbiter]);
-        let is_used = |paths: &ImpairedPaths| {
+        let is_used = move |paths: &ImpairedPaths| {
             nodes().filter(|source| paths.source.contains_node(*source)).any(|source| {
                 nodes().any(|node| node != source && paths.destination.contains_node(node))
             })
         };
-        let impairments = (self.disturbances.impaired_paths.iter())
-            .filter(|paths| self.now < paths.drained_at && is_used(paths));
+        (self.disturbances.impaired_paths.iter())
+            .filter(move |paths| self.now < paths.drained_at && is_used(paths))
+    }
+
+    /// Returns whether such an impairment suspends P5.
+    pub(super) fn has_impaired_path(&self, hosts: &[usize]) -> bool {
+        let impairments = self.list_impairments(hosts);
         // The loss rates of overlapping faults add up. One fault has an entry for each direction.
         let is_tolerated = |first: &ImpairedPaths| {
-            self.scenario.promises == Promises::Quorum
-                && impairments
-                    .clone()
-                    .all(|it| it.is_lossy_link && it.drained_at == first.drained_at)
+            impairments.clone().all(|it| it.is_lossy_link && it.drained_at == first.drained_at)
                 && impairments.clone().count() <= 2
         };
         hosts.iter().any(|host| self.now < self.hosts[*host].drops_messages_until)

@@ -3,7 +3,7 @@
 use understudy_protocol::records::MAX_MEMBER_COUNT;
 
 use super::{Violation, check};
-use crate::scenario::{Fault, Promises};
+use crate::scenario::Fault;
 use crate::time::{MILLISECOND, Time};
 use crate::world::World;
 
@@ -21,6 +21,7 @@ impl World {
                 | Fault::Restart { .. }
                 | Fault::Pause
                 | Fault::StarveHost(_)
+                | Fault::OverloadShard(_)
                 | Fault::Network(..)
                 | Fault::DropMessages
                 | Fault::KillProcess
@@ -28,15 +29,15 @@ impl World {
                 | Fault::SpinProcess
                 | Fault::StarveProcess
         );
-        for state in &mut self.matches {
-            let (members, plan) = (&state.history.listed_members, &state.plan);
+        for match_index in 0..self.matches.len() {
+            let (members, state) = (self.list_members(match_index), &mut self.matches[match_index]);
+            let plan = &state.plan;
             let has_regular_ticks = plan.is_ticking
                 && !plan.has_gateway
                 && plan.padding_bytes == 0
                 && (plan.slow_tick, plan.ticks_per_file) == (None, None)
                 && (plan.exit_tick, plan.preemption_tick) == (None, None);
-            state.history.has_only_follower_fault = self.scenario.promises == Promises::Quorum
-                && is_first_fault
+            state.history.has_only_follower_fault = is_first_fault
                 && affects_only_host
                 && has_regular_ticks
                 && members.len() == MAX_MEMBER_COUNT
@@ -55,7 +56,9 @@ impl World {
             + 8 * state.plan.step_duration
             + MAX_LATENESS;
         check!(
-            !state.history.has_only_follower_fault || gap <= max_gap,
+            !state.history.has_only_follower_fault
+                || self.players[player].has_stopped_reading
+                || gap <= max_gap,
             NoLateTick,
             "player {player} has waited {gap} ns for an update after the fault of one follower; \
              the limit is {max_gap} ns"

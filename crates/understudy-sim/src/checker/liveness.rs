@@ -1,9 +1,12 @@
 //! The checks that run periodically: P5, and recovery once the faults stop.
 
+use understudy_core::quorum::Activity;
 use understudy_core::replica::Role;
 use understudy_protocol::log::Record;
+use understudy_protocol::records::MatchRecord;
 
-use super::members::get_seal_quorum_size;
+use super::damage::VOTE_LIMIT;
+use super::members::{VERIFIED_COPY_COUNT, get_seal_quorum_size};
 use super::{Property, Violation, check};
 use crate::slot::Slot;
 use crate::time::{SECOND, Time};
@@ -12,14 +15,15 @@ use crate::world::World;
 /// The promise P5.
 const RESUMPTION_LIMIT: Time = 3 * SECOND;
 
-/// The longest time for which members that differ wait for an absent spare.
-const VOTE_LIMIT: Time = 15 * SECOND;
-
 impl World {
     /// Notes the progress of the replica in `slot`, which has just advanced.
     pub fn observe_replica(&mut self, slot: usize) {
-        self.observe_spares(slot);
-        self.observe_spare_host(slot);
+        if self.slots[slot].get_replica().get_role() == Role::Primary
+            && self.count_drifts(&[slot]) > 0
+        {
+            let step = self.slots[slot].process.program.step;
+            self.slots[slot].history.drifted_primary_step.get_or_insert(step);
+        }
         let slot = &self.slots[slot];
         let (replica, state) = (slot.get_replica(), &mut self.matches[slot.match_index]);
         let history = &mut state.history;
@@ -29,7 +33,23 @@ impl World {
             (history.committed_step, history.committed_at) =
                 (replica.get_committed_step(), self.now);
             history.vote_delayed_at = None;
+            // A drift that another process has confirmed is the state that players have seen.
+            let get_hash = |slot: &Slot| slot.process.program.noise_hash;
+            let equal_count = state
+                .slots
+                .iter()
+                .filter(|it| get_hash(&self.slots[**it]) == get_hash(slot))
+                .count();
+            if equal_count >= VERIFIED_COPY_COUNT {
+                history.common_noise_hash = get_hash(slot);
+            }
         }
+    }
+
+    /// Notes the end of the log of the replica in `slot`.
+    pub fn observe_log(&mut self, slot: usize) {
+        self.slots[slot].history.last_step =
+            self.slots[slot].get_replica().get_node().get_last_step();
     }
 
     /// Notes the clock sample of an `encoded_record` that the replica in `slot` gives its process.
@@ -40,6 +60,11 @@ impl World {
         }
         let record = Record::decode_bytes(encoded_record).expect("the core submits valid records");
         let (history, time) = (&mut self.matches[slot.match_index].history, record.header.time);
+        // A new primary also runs the records of its predecessors.
+        if record.header.step <= history.sequenced_step {
+            return;
+        }
+        history.sequenced_step = record.header.step;
         let (started_at, start_time) = *history.clock_origin.get_or_insert((self.now, time));
         let lag = (self.now - started_at).saturating_sub(time.0 - start_time.0);
         history.clock_lag = history.clock_lag.max(lag);
@@ -57,54 +82,105 @@ impl World {
         })
     }
 
+    fn can_answer(&self, slot: &Slot) -> bool {
+        slot.replica.is_some() && self.is_host_usable(slot.host)
+    }
+
+    fn can_execute(&self, slot: &Slot) -> bool {
+        self.can_answer(slot) && slot.has_process() && !slot.is_stopped(self.now)
+    }
+
+    /// Returns whether a snapshot can travel from `source` to another host. TCP is too slow on a lossy link.
+    fn can_copy_from(&self, source: usize) -> bool {
+        let accepts_transfers = |host: usize| self.hosts[host].transfers_stalled_until <= self.now;
+        accepts_transfers(source)
+            && (0..self.hosts.len()).any(|host| {
+                host != source
+                    && self.is_host_usable(host)
+                    && accepts_transfers(host)
+                    && self.list_impairments(&[source, host]).next().is_none()
+            })
+    }
+
     /// Returns whether a seal quorum runs, and can reach the arbiter and a second copy or a host with room.
     fn is_resumption_promised(&self, match_index: usize) -> bool {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
-        let members: Vec<_> = self.find_members(record).iter().map(|it| &self.slots[*it]).collect();
-        let has_other_host = |own_host| {
-            let accepts_transfers =
-                |host: usize| self.hosts[host].transfers_stalled_until <= self.now;
-            accepts_transfers(own_host)
-                && (0..self.hosts.len()).any(|host| {
-                    host != own_host
-                        && self.is_host_usable(host)
-                        && accepts_transfers(host)
-                        && !self.has_impaired_path(&[own_host, host])
-                })
+        let member_slots = self.find_members(record);
+        let members = || member_slots.iter().map(|slot| &self.slots[*slot]);
+        let executors: Vec<_> = members().filter(|slot| self.can_execute(slot)).collect();
+        let Some(source) = executors.first() else { return false };
+        let get_contents = |slot: &Slot| &self.hosts[slot.host].disk.contents;
+        let is_equal = |slot: &&&Slot| {
+            slot.process.program.noise_hash == source.process.program.noise_hash
+                && members().all(|it| get_contents(it).is_subset(get_contents(slot)))
         };
-        // The primary comes first: while it runs, it is the one that replaces the other member.
-        let survivors: Vec<&Slot> = (members.iter().copied())
-            .filter(|slot| {
-                !slot.history.is_destroyed
-                    && slot.process.stopped_until <= self.now
-                    && self.is_host_usable(slot.host)
-            })
-            .collect();
-        // A pair replaces a member that runs, for drift or a preemption, with a new copy.
-        let needs_copy = survivors.len() == 1 || members.len() == 2;
-        let state = &self.matches[match_index];
-        let history = &state.history;
+        let needs_transfer = executors.iter().filter(is_equal).count() < VERIFIED_COPY_COUNT;
+        let (state, history) = (&self.matches[match_index], &self.matches[match_index].history);
         record.end.is_none()
             && self.arbiter.read_only_until.max(state.drifts_until) <= self.now
             && !self.arbiter.data_loss.is_awaiting_operator(self.now, match_index)
             && !self.has_impaired_path(&self.list_used_hosts(match_index))
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
-            && members.iter().all(|slot| slot.process.program.exit_status.is_none())
-            && survivors.len() >= get_seal_quorum_size(members.len())
-            && (!needs_copy
-                || has_other_host(survivors[0].host)
-                || self.has_usable_spare(survivors[0], &members))
+            && members().all(|slot| slot.process.program.exit_status.is_none())
+            && !members().any(|slot| slot.history.is_abort_requested)
+            && members().filter(|slot| self.can_answer(slot)).count()
+                >= get_seal_quorum_size(member_slots.len())
+            && !self.is_loss_permitted(&member_slots)
+            && (!needs_transfer || executors.iter().all(|slot| self.can_copy_from(slot.host)))
+    }
+
+    /// Returns whether processes differ, no two that run agree, and a replica that could decide is absent.
+    fn is_vote_delayed(&self, match_index: usize) -> bool {
+        let mut voters = self.list_members(match_index);
+        let peers = self.find_primary(match_index).into_iter().flat_map(|it| it.list_peers());
+        for slot in peers.filter_map(|peer| self.slots_by_replica.get(&peer.replica)) {
+            voters.extend(Some(*slot).filter(|slot| !voters.contains(slot)));
+        }
+        if voters.is_empty() || self.count_drifts(&voters) == 0 {
+            return false;
+        }
+        // A learner whose log has been trimmed cannot reach the disputed step.
+        let committed_step = self.matches[match_index].history.committed_step;
+        let mut hashes: Vec<_> = (voters.iter().map(|slot| &self.slots[*slot]))
+            .filter(|slot| self.can_execute(slot) && slot.is_voter())
+            .filter(|slot| slot.history.last_step >= committed_step)
+            .map(|slot| slot.process.program.noise_hash)
+            .collect();
+        hashes.sort_unstable();
+        let is_absent = |slot: &Slot| {
+            !self.can_answer(slot) || (slot.has_process() && slot.is_stopped(self.now))
+        };
+        hashes.windows(2).all(|pair| pair[0] != pair[1])
+            && voters.iter().any(|slot| is_absent(&self.slots[*slot]))
+    }
+
+    /// Returns whether a member spins, which looks like a long step, and no two others have finished that.
+    /// The only follower cannot outvote its primary, and a lack of CPU explains a late primary.
+    fn is_step_undecided(&self, match_index: usize) -> bool {
+        let members = self.list_members(match_index);
+        let slots = || members.iter().map(|slot| &self.slots[*slot]);
+        let is_spinning = |slot: &Slot| {
+            slot.has_process()
+                && slot.is_stopped(self.now)
+                && slot.process.blocked_until <= self.now
+        };
+        let is_starved = |slot: &Slot| slot.process.starved_interval.contains(&self.now);
+        // A copy is certified by the memory digests of the member that spins.
+        slots().filter(|slot| self.can_execute(slot) && slot.is_voter()).count()
+            < VERIFIED_COPY_COUNT
+            && match self.find_primary(match_index).map(|it| it.list_peers().count()) {
+                Some(1) => slots().take(1).any(|slot| is_spinning(slot) && !is_starved(slot)),
+                _ => slots().any(is_spinning),
+            }
     }
 
     /// Checks P5 and P6 for a match. A late resumption after two failures violates the latter.
     pub fn check_liveness(&mut self, match_index: usize) -> Result<(), Violation> {
-        self.observe_listed_members(match_index);
-        self.check_survival(match_index)?;
-        self.check_resumption(match_index).map_err(|violation| {
-            match self.count_covered_failures(match_index) {
-                Some(2) => Violation { property: Property::P6, ..violation },
-                _ => violation,
-            }
+        self.observe_members(match_index);
+        self.observe_witnesses(match_index);
+        self.check_resumption(match_index).map_err(|violation| Violation {
+            property: self.choose_property(&self.list_members(match_index), Property::P5),
+            ..violation
         })
     }
 
@@ -113,11 +189,18 @@ impl World {
         if self.has_primary_crashed(match_index) {
             self.matches[match_index].history.lag_tolerated_until = 0;
         }
-        let (is_promised, is_vote_delayed) =
-            (self.is_resumption_promised(match_index), self.is_vote_delayed(match_index));
+        let (is_promised, is_vote_delayed) = (
+            self.is_resumption_promised(match_index),
+            self.is_vote_delayed(match_index) || self.is_step_undecided(match_index),
+        );
         let history = &mut self.matches[match_index].history;
-        let may_await_vote = is_vote_delayed
+        history.vote_delayed_at.take_if(|_| !is_promised);
+        let may_await_vote = is_promised
+            && is_vote_delayed
             && self.now <= *history.vote_delayed_at.get_or_insert(self.now) + VOTE_LIMIT;
+        if may_await_vote {
+            history.vote_awaited_at = self.now;
+        }
         if !is_promised || may_await_vote {
             history.excused_at = self.now;
         }
@@ -161,8 +244,6 @@ impl World {
             return Ok(());
         };
         let members = self.find_members(record);
-        let is_claiming = state.slots.iter().any(|slot| self.slots[*slot].history.is_claiming);
-        check!(!is_claiming, Recovery, "a claim for match {match_index} has no outcome");
         if record.end.is_some() {
             check!(state.slots.is_empty(), NoLeak, "slots {:?} outlive the match", state.slots);
             for player in state.players.iter().filter(|it| !self.players[**it].is_former_gateway())
@@ -172,25 +253,36 @@ impl World {
             }
             return Ok(());
         }
-        if self.is_quorum_destroyed(&members) {
+        // An active primary needs no quorum of the present members.
+        let is_primary_active = self.slots[members[0]].has_process()
+            && self.count_drifts(&members) == 0
+            && self.find_primary(match_index).is_some_and(|it| {
+                it.get_epoch() >= record.epoch && it.get_activity() != Activity::Sealing
+            });
+        let is_protected = self.find_primary(match_index).is_some_and(|it| it.is_protected());
+        if self.is_loss_permitted(&members) && !is_primary_active && !is_protected {
             // Without an answer from the hosts of the other members, only the operator API records the loss.
             let can_record_loss = members.iter().any(|slot| self.slots[*slot].replica.is_some())
                 && members.iter().all(|slot| self.is_host_usable(self.slots[*slot].host));
             check!(!can_record_loss, Recovery, "the loss of match {match_index} is not recorded");
             return Ok(());
         }
+        let is_claiming =
+            state.slots.iter().any(|it| self.slots[*it].get_replica().has_pending_claim());
+        check!(!is_claiming, Recovery, "a claim for match {match_index} has no outcome");
         let is_aborting = members.iter().any(|slot| self.slots[*slot].history.is_abort_requested);
         check!(!is_aborting, Recovery, "the abort of match {match_index} is not recorded");
-        self.check_spare_recovery(record, &members)?;
+        self.check_copies(record, &members)?;
         self.check_failure_domains(record)?;
         // A program that runs no step gets no memory digest.
-        let get_damage = |slot: &usize| self.slots[*slot].process.program.damage_hash;
         check!(
-            !state.plan.is_ticking
-                || members.iter().all(|slot| get_damage(slot) == get_damage(&members[0])),
+            !state.plan.is_ticking || !self.has_different_states(&members),
             Recovery,
             "the members of match {match_index} have different memory"
         );
+        if state.plan.is_ticking {
+            self.check_prevailing_state(members[0])?;
+        }
         check!(
             !state.plan.is_ticking || state.history.committed_at > calm_since,
             Recovery,
@@ -213,13 +305,61 @@ impl World {
                 check!(is_told, Recovery, "player {index} has not learned that it is too slow");
                 continue;
             }
-            check!(player.is_leaving || is_served, Recovery, "player {index} is not served");
+            // It has read an end that the arbiter has lost since.
+            let is_dismissed = record.epoch.get_generation() > 0
+                && player.connection.get_disconnect_reason().is_some();
+            check!(
+                player.is_leaving || is_dismissed || is_served,
+                Recovery,
+                "player {index} is not served"
+            );
         }
         Ok(())
     }
 
-    /// Forbids further changes of the members of every match.
+    /// Checks that the `members` in `record` work, that no host could add one, and that no other replica exists.
+    fn check_copies(&self, record: &MatchRecord, members: &[usize]) -> Result<(), Violation> {
+        let state = &self.matches[self.slots[members[0]].match_index];
+        for (index, slot) in members.iter().map(|slot| &self.slots[*slot]).enumerate() {
+            let is_working = slot.has_process() && {
+                let replica = slot.get_replica();
+                replica.get_epoch() == record.epoch
+                    && slot.process.program.exit_status.is_none()
+                    && match index {
+                        0 => replica.is_settled(),
+                        _ => replica.get_activity() == Activity::Following,
+                    }
+            };
+            check!(
+                is_working,
+                Recovery,
+                "member {index} in slot {} is not settled",
+                members[index]
+            );
+        }
+        let host_count = self.hosts.iter().filter(|host| host.accepts_any_member()).count();
+        let member_count = state.plan.copies.get_member_count();
+        check!(
+            (member_count.min(host_count)..=member_count).contains(&members.len())
+                || (members.len() < member_count && self.is_further_member_unsafe(record)),
+            Recovery,
+            "the match has {} of {member_count} members, and {host_count} hosts have room",
+            members.len()
+        );
+        check!(
+            state.slots.iter().all(|slot| members.contains(slot)),
+            NoLeak,
+            "the slots {:?} are not all among the members {members:?}",
+            state.slots
+        );
+        Ok(())
+    }
+
+    /// Forbids further changes of the members of every match that plays.
     pub fn mark_settled(&mut self) {
-        self.matches.iter_mut().for_each(|state| state.history.is_settled = true);
+        for match_index in 0..self.matches.len() {
+            self.matches[match_index].history.is_settled =
+                self.find_primary(match_index).is_some_and(|primary| primary.is_settled());
+        }
     }
 }

@@ -2,17 +2,19 @@
 //! processes, and trust no replica's own account of what is committed.
 
 mod claims;
+mod damage;
 mod exemptions;
 mod lateness;
 mod liveness;
 mod members;
-mod racks;
+mod placement;
 mod safety;
-mod spares;
 
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
 use understudy_protocol::time::GuestTime;
 
+pub(crate) use self::claims::classify_record;
+use self::damage::Witness;
 pub(crate) use self::exemptions::ImpairedPaths;
 use crate::time::Time;
 
@@ -29,33 +31,37 @@ pub enum Property {
     P4,
     /// Output resumes within 3 s while a seal quorum can reach the arbiter and another host.
     P5,
-    /// A match with three or four listed members survives the failure of any two.
+    /// A commit quorum holds each step that is sent, so three or four members survive the failure of any two.
     P6,
     /// The fault of one follower among four members delays no tick.
     NoLateTick,
-    /// Each record has the next epoch, and its primary was a member of the preceding one.
+    /// A takeover has the next epoch and keeps the members, and any other change keeps the primary.
     OrderedEpochs,
     /// A process gets its records in order, with their file content, and no timer is passed.
     OrderedLog,
-    /// A member disappears only through a fault, and a match is lost only with its seal quorum.
+    /// A member disappears only through a fault, and a match is lost only through more than it tolerates.
     NoLoss,
     /// A session ends only with its match, at the request of its player, or if that stops reading.
     NoDisconnection,
     /// A close packet has the reason that two members have logged for the session.
     TrueCloseReason,
-    /// Once the faults stop, every match is protected and staged, and every input is acknowledged. Its
-    /// members have equal memory, and are in separate racks and zones if possible.
+    /// Once the faults stop, every match has all its copies, with equal memory, and every input is
+    /// acknowledged.
     Recovery,
     /// Once the faults stop, no replica remains that is not a member.
     NoLeak,
     /// No deadline stays in the past, and the rate of events is bounded.
     NoBusyLoop,
+    /// No assertion fails.
+    NoPanic,
     /// The members change only after a fault or a request.
     NoFalseReconfiguration,
-    /// A migration names no member whose memory already differed from the primary's at its request.
+    /// A migration hands over to no member whose memory already differed from the primary's at its request.
     VerifiedMigration,
-    /// No claim puts both members in one rack while a spare in another rack is usable.
-    SeparateRacks,
+    /// A damaged process never replaces two intact members that answer.
+    MajorityWins,
+    /// Once the faults stop, the members are in separate racks and zones if possible.
+    Placement,
 }
 
 impl Property {
@@ -90,30 +96,34 @@ use check;
 pub(crate) struct MatchHistory {
     /// The console output that any host has written.
     console: Vec<u8>,
-    /// The same with what the backup has written after an abort.
-    final_console: Option<Vec<u8>>,
     /// The followers in the latest record of each epoch.
     epoch_followers: Vec<(Epoch, Vec<ReplicaId>)>,
-    /// The slots that `match show` lists as members, the primary first.
-    pub listed_members: Vec<usize>,
-    /// The same at the latest time at which all of them were intact.
-    complete_members: Vec<usize>,
+    /// The `noise_hash` of the members when they last had the same, or of the last two that have committed a step.
+    common_noise_hash: u64,
+    /// The intact members that must outvote a damaged process.
+    witnesses: Vec<Witness>,
     /// Whether the only fault so far has hit one of three followers.
     has_only_follower_fault: bool,
     /// The epoch and the slot of the latest sender.
     latest_sender: Option<(Epoch, usize)>,
+    /// The latest step that a primary has given its process.
+    sequenced_step: Step,
     committed_step: Step,
     committed_at: Time,
     /// The latest time at which a fault touched the match, or the conditions of P5 did not hold.
     excused_at: Time,
-    /// When a vote first lacked a spare, since the latest commit or fault of this match.
+    /// When a vote first lacked a result, since the latest commit or fault of this match.
     vote_delayed_at: Option<Time>,
+    /// The latest time at which such a vote has suspended P5.
+    pub vote_awaited_at: Time,
     /// When the latest slow tick ends.
     pub slow_until: Time,
     /// Until when a member may lag because of that tick. A crash of the primary ends the tolerance.
     pub lag_tolerated_until: Time,
     /// Whether the match has recovered from all faults.
     is_settled: bool,
+    /// Whether it has had all its copies after the faults, with a member that should move.
+    pub was_crowded: bool,
     pub reconfiguration_count: u64,
     /// The time of the latest `Fault::DamageMemory`.
     pub damaged_at: Time,
@@ -125,33 +135,26 @@ pub(crate) struct MatchHistory {
     pub is_abort_requested: bool,
     /// Whether a player was sent the exit status.
     has_announced_exit: bool,
-    /// The spares of the primary when both were last ready, with its epoch.
-    settled_spares: (Epoch, Vec<ReplicaId>),
-    /// The spares that the backup knew of, or should have, at that time.
-    published_spares: Vec<ReplicaId>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaHistory {
-    /// Whether a fault has destroyed the process.
+    /// Whether a fault has destroyed the replica.
     pub is_destroyed: bool,
     /// When the replica removed itself.
     completed_at: Option<Time>,
     /// When a record omitted this former member.
     omitted_at: Option<Time>,
-    /// Whether the replica has sent a claim, and has not read its outcome.
-    pub is_claiming: bool,
-    /// When a primary with settled spares first had this one.
-    first_listed_at: Option<Time>,
-    /// The latest member whose claim has named this replica. It may then serve no other.
-    pub claimant_slot: Option<usize>,
+    /// The step at which it first was the primary with a process that had drifted.
+    drifted_primary_step: Option<Step>,
+    pub has_exported_files: bool,
+    /// The last step in its log when it last advanced.
+    last_step: Step,
     pub is_abort_requested: bool,
     /// When the replica was first asked to migrate.
     pub first_migration_at: Option<Time>,
-    /// The latest epoch in which the replica has promised to send no more.
-    pub surrendered_epoch: Option<Epoch>,
-    /// The true time at which the lease from each follower ends.
-    leases: Vec<(ReplicaId, Time)>,
+    /// The true time at which the lease from each follower ends, in each epoch.
+    leases: Vec<((Epoch, ReplicaId), Time)>,
 }
 
 impl ReplicaHistory {

@@ -2,14 +2,13 @@
 
 use understudy_client::{CloseReason, DisconnectReason};
 use understudy_core::replica::{Completion, Role};
-use understudy_core::transfer::{IncomingTransfer, Refusal};
 use understudy_protocol::ids::Epoch;
-use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::player::message::{Close, decode_server_data};
 use understudy_protocol::player::packet::{PacketHeader, PacketType};
 use understudy_protocol::player::stream::Frame;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchOutcome;
+use understudy_protocol::replication::{Body, Message};
 
 use super::members::{VERIFIED_COPY_COUNT, check_quorum, get_commit_quorum_size};
 use super::{PlayerHistory, Violation, check};
@@ -63,30 +62,48 @@ fn extend_stream(stream: &mut Vec<u8>, offset: usize, bytes: &[u8]) -> bool {
 
 impl World {
     /// Notes the lease in a message for the replica in `slot`.
-    pub fn observe_message(&mut self, slot: usize, message: &PeerMessage<'_>) {
-        let PeerBody::Acknowledgement(acknowledgement) = &message.body else { return };
-        let lease = acknowledgement.lease;
+    pub fn observe_message(&mut self, slot: usize, message: &Message<'_>) {
+        let Body::Acknowledgement(report) = &message.body else { return };
         let clock = self.get_agent(self.slots[slot].host).clock;
-        let expiry = clock.get_true_time(lease.requested_at + lease.duration);
-        let leases = &mut self.slots[slot].history.leases;
-        match leases.iter_mut().rfind(|(follower, _)| *follower == message.sender) {
+        let expiry = clock.get_true_time(report.lease.requested_at + report.lease.get_duration());
+        let (leases, key) = (&mut self.slots[slot].history.leases, (message.epoch, message.sender));
+        match leases.iter_mut().rfind(|(known_key, _)| *known_key == key) {
             Some((_, known_expiry)) => *known_expiry = expiry.max(*known_expiry),
-            None => leases.push((message.sender, expiry)),
+            None => leases.push((key, expiry)),
         }
     }
 
     /// Returns the epoch in which the replica in `slot` is a primary that holds unexpired leases
-    /// from a commit quorum, and has not given them up.
+    /// from a commit quorum.
     fn get_authorized_epoch(&self, slot: usize) -> Option<Epoch> {
         let (replica, history) = (self.slots[slot].replica.as_ref()?, &self.slots[slot].history);
         let epoch = Some(replica.get_epoch()).filter(|_| replica.get_role() == Role::Primary)?;
         let epochs = &self.matches[self.slots[slot].match_index].history.epoch_followers;
-        let (_, followers) = epochs.iter().rfind(|(stored_epoch, _)| *stored_epoch == epoch)?;
+        let begins_generation = || {
+            epochs.iter().any(|(stored_epoch, followers)| {
+                let generations =
+                    std::iter::successors(Some(*stored_epoch), |it| it.advance_generation());
+                !followers.contains(&replica.get_id())
+                    && generations.take_while(|it| *it <= epoch).any(|it| it == epoch)
+            })
+        };
+        let unstored_followers: Vec<_>;
+        let followers = match epochs.iter().rfind(|(stored_epoch, _)| *stored_epoch == epoch) {
+            Some((_, followers)) => followers,
+            // The primary of a lost record plays in a new generation before that is stored.
+            None if begins_generation() => {
+                unstored_followers =
+                    replica.list_members()[1..].iter().map(|it| it.replica).collect();
+                &unstored_followers
+            }
+            None => return None,
+        };
         let lease_count = (history.leases.iter())
-            .filter(|(follower, expiry)| followers.contains(follower) && self.now < *expiry)
+            .filter(|(key, expiry)| {
+                key.0 == epoch && followers.contains(&key.1) && self.now < *expiry
+            })
             .count();
-        let has_quorum = lease_count + 1 >= get_commit_quorum_size(followers.len() + 1);
-        (has_quorum && history.surrendered_epoch != Some(epoch)).then_some(epoch)
+        (lease_count + 1 >= get_commit_quorum_size(followers.len() + 1)).then_some(epoch)
     }
 
     /// Checks a packet that the replica in `slot` sends to `player`.
@@ -96,6 +113,10 @@ impl World {
         player: usize,
         packet: &[u8],
     ) -> Result<(), Violation> {
+        // A redirect has no output of the match.
+        if packet.first() == Some(&(PacketType::LocateReply as u8)) {
+            return Ok(());
+        }
         let (header, header_length) =
             PacketHeader::decode_bytes(packet).expect("packets have a header");
         self.check_sender(slot, header.epoch)?;
@@ -124,17 +145,35 @@ impl World {
             P1,
             "slot {slot} sent player {player} bytes at offset {offset} that fork or skip the stream"
         );
-        let record = self.arbiter.get_record(self.slots[slot].match_index);
-        let members = self.find_members(record.expect("the sender has been checked"));
+        // Earlier bytes were checked when they were sent, and again with each record.
+        let offset = if bytes.is_empty() { history.released_stream.len() } else { offset };
+        let match_index = self.slots[slot].match_index;
+        let members = self.list_acting_members(match_index);
         check_quorum(&members, VERIFIED_COPY_COUNT, |slot| {
             self.check_member_holds(slot, player, offset)
-        })
+        })?;
+        self.check_stored_log(slot, &members)?;
+        let final_slot = self.find_fixed_slot(match_index);
+        final_slot.map_or(Ok(()), |slot| self.check_member_holds(slot, player, offset))
+    }
+
+    /// Returns the slot whose state the recorded end of a match names as final.
+    fn find_final_slot(&self, match_index: usize) -> Option<usize> {
+        let end = self.arbiter.get_record(match_index)?.end.as_ref()?;
+        Some(self.slots_by_replica[&end.final_replica?])
+    }
+
+    /// Returns that slot once its step is fixed. After a forced stop it first runs the released steps that it lacks.
+    fn find_fixed_slot(&self, match_index: usize) -> Option<usize> {
+        let has_final_state =
+            self.arbiter.get_record(match_index)?.end.as_ref()?.final_state.is_some();
+        let slot = self.find_final_slot(match_index)?;
+        (has_final_state || self.slots[slot].history.has_exported_files).then_some(slot)
     }
 
     /// Checks the `reason` of a close packet against the logs of the members.
     fn check_close_reason(&self, player: usize, reason: &CloseReason) -> Result<(), Violation> {
-        let record = self.arbiter.get_record(self.players[player].match_index);
-        let members = self.find_members(record.expect("the sender has been checked"));
+        let members = self.list_acting_members(self.players[player].match_index);
         check_quorum(&members, VERIFIED_COPY_COUNT, |member| {
             let program = &self.slots[member].process.program;
             let logged_reason =
@@ -158,9 +197,8 @@ impl World {
 
     fn check_sender(&mut self, slot: usize, epoch: Epoch) -> Result<(), Violation> {
         let match_index = self.slots[slot].match_index;
-        let stored_epoch = self.arbiter.get_record(match_index).map(|record| record.epoch);
         check!(
-            self.get_authorized_epoch(slot) == Some(epoch) && stored_epoch >= Some(epoch),
+            self.get_authorized_epoch(slot) == Some(epoch),
             P4,
             "slot {slot} sent in epoch {epoch} without a lease or a record"
         );
@@ -228,37 +266,24 @@ impl World {
         *length = (offset + bytes.len() as u64).max(*length);
         let record = self.arbiter.get_record(match_index);
         check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
-        let members = self.find_members(record.expect("it has been checked"));
-        // After an abort nothing can be rolled back, so a follower, and a primary that the end names,
-        // also write what only they have run. Those bytes do not count as released.
+        let members = self.list_acting_members(match_index);
+        // After an abort nothing can be rolled back, so a member with the final state also writes what
+        // only it has run. Those bytes do not count as released.
+        let final_slot = self.find_final_slot(match_index);
         let history = &mut self.matches[match_index].history;
         let is_final = history.is_abort_requested
-            && record.is_some_and(|record| {
-                record.end.as_ref().is_some_and(|end| {
-                    members[1..].contains(&slot)
-                        || (members[0] == slot && end.final_replica == Some(record.primary.replica))
-                })
-            });
-        let stream = if is_final {
-            history.final_console.get_or_insert_with(|| history.console.clone())
-        } else {
-            &mut history.console
+            && record.is_some_and(|record| record.end.is_some())
+            && final_slot.map_or(members.contains(&slot), |final_slot| final_slot == slot);
+        let agrees = match is_final {
+            true => history.console.iter().skip(offset as usize).zip(bytes).all(|(a, b)| a == b),
+            false => extend_stream(&mut history.console, offset as usize, bytes),
         };
         check!(
-            extend_stream(stream, offset as usize, bytes),
+            agrees,
             P1,
             "slot {slot} wrote console output at offset {offset} that forks or skips it"
         );
-        let common_length =
-            history.final_console.as_ref().map_or(0, |it| it.len().min(history.console.len()));
-        check!(
-            history
-                .final_console
-                .as_ref()
-                .is_none_or(|it| it[..common_length] == history.console[..common_length]),
-            P1,
-            "slot {slot} wrote console output that forks from the final output"
-        );
+        self.find_fixed_slot(match_index).map_or(Ok(()), |slot| self.check_member_console(slot))?;
         check_quorum(&members, VERIFIED_COPY_COUNT, |member| self.check_member_console(member))
     }
 
@@ -268,36 +293,6 @@ impl World {
             self.slots[member].process.program.console.starts_with(released),
             P1,
             "the member in slot {member} lacks released console output"
-        );
-        Ok(())
-    }
-
-    /// Returns whether a follower was asked to abort, and has exited in a step that the primary has been
-    /// given and has not finished, or has crashed alone. It cannot know either, so it must record the exit.
-    pub(super) fn is_exit_of_aborted_follower(&self, members: &[usize]) -> bool {
-        let primary = &self.slots[members[0]].process;
-        members[1..].iter().map(|slot| &self.slots[*slot]).any(|follower| {
-            let program = &follower.process.program;
-            follower.history.is_abort_requested
-                && program.exit_status.is_some()
-                && (primary.program.step < program.step || program.is_crashing)
-                && program.step <= primary.get_submitted_step()
-        })
-    }
-
-    /// Checks that `refusal` does not offer a member of the epoch of `transfer` as a spare.
-    pub fn check_refusal(
-        &self,
-        transfer: &IncomingTransfer,
-        refusal: Refusal,
-    ) -> Result<(), Violation> {
-        let record = self.arbiter.get_record(transfer.match_id.0 as usize);
-        check!(
-            record.is_none_or(|record| record.epoch != transfer.epoch
-                || record.list_followers().all(|it| refusal != Refusal::HasSpare(it.replica))),
-            NoLoss,
-            "the host of a follower of epoch {} has offered it as a spare",
-            transfer.epoch
         );
         Ok(())
     }
@@ -320,13 +315,31 @@ impl World {
             );
             return Ok(());
         };
+        // A start fails if the arbiter has lost the reply to its claim together with the record.
+        if matches!(completion, Completion::StartFailed(_)) && self.arbiter.data_loss.has_happened()
+        {
+            for member in self.find_members(record) {
+                self.slots[member].history.is_destroyed = true;
+            }
+        }
         check!(
             record.end.is_some()
                 || self.slots[slot].history.is_destroyed
-                || !self.find_members(record).contains(&slot),
+                || !self.list_acting_members(self.slots[slot].match_index).contains(&slot),
             NoLoss,
             "the member in slot {slot} completed with {completion:?}"
         );
+        // Any host of a member may have to restore the record.
+        if let Some(end) = record.end.as_ref().filter(|_| *completion == Completion::MatchOver) {
+            let own_end =
+                self.slots[slot].get_replica().get_record().and_then(|it| it.end.as_ref());
+            check!(
+                self.arbiter.data_loss.has_happened()
+                    || own_end.is_some_and(|it| it.outcome == end.outcome),
+                NoLoss,
+                "the member in slot {slot} completed with {own_end:?}, but {end:?} is stored"
+            );
+        }
         Ok(())
     }
 
@@ -339,9 +352,8 @@ impl World {
         let record = self.arbiter.get_record(state.match_index).expect("players need a record");
         let members = self.find_members(record);
         let exits = members.iter().flat_map(|slot| &self.slots[*slot].process.program.exit_status);
-        let has_exited = exits.count() >= VERIFIED_COPY_COUNT
-            || (record.end.is_some() && self.is_exit_of_aborted_follower(&members));
-        let is_lost = self.is_quorum_destroyed(&members);
+        let has_exited = exits.count() >= VERIFIED_COPY_COUNT;
+        let is_lost = self.is_loss_permitted(&members);
         let silence = state.total_silence.saturating_add(self.disturbances.player_impairment_time);
         let is_justified = match reason {
             DisconnectReason::Closed(CloseReason::SessionLimit) => {

@@ -5,21 +5,22 @@ use std::ops::Range;
 use foldhash::HashMap;
 use understudy_protocol::ids::AgentId;
 
+use super::{FleetOptions, convert_seconds};
 use crate::checker::Violation;
 use crate::host::RESUMPTION_TIME;
-use crate::time::{MILLISECOND, SECOND, Time};
+use crate::time::{MILLISECOND, SECOND, Time, sample_exponential};
 use crate::world::World;
 
 /// The length of a pause, and the interval between pauses in the fleet.
 const PAUSE_DURATION: Time = 2 * SECOND;
 
-/// The length of a stall is exponential. At one stall in 8 s, twelve hosts have about 15 a minute that
-/// cause a silence of 40 ms, as in the worst minute that was measured on loaded virtual machines.
-const MEAN_STALL_DURATION: Time = 20 * MILLISECOND;
-const MAX_STALL_DURATION: Time = 100 * MILLISECOND;
+/// The bound on the length of a stall, as a multiple of the mean.
+const MAX_STALL_FACTOR: Time = 5;
 
 /// A shorter stall explains no verdict.
-const MIN_RECORDED_STALL_DURATION: Time = 30 * MILLISECOND;
+pub(super) const MIN_VERDICT_STALL_DURATION: Time = 30 * MILLISECOND;
+/// The same for a repair, which can be an early takeover.
+pub(super) const MIN_REPAIR_STALL_DURATION: Time = 12 * MILLISECOND;
 
 /// Counts of events, by the state of the host that each was about.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -28,7 +29,7 @@ pub struct HostStateCounts {
     pub crashed: usize,
     /// It was in a pause of 2 s.
     pub paused: usize,
-    /// It was in a scheduling stall of 30 to 100 ms, so the verdict was false.
+    /// It was in a scheduling stall of 30 ms or more, so the verdict was false.
     pub stalled: usize,
     /// It was running, so the verdict was false.
     pub healthy: usize,
@@ -48,6 +49,7 @@ pub(super) struct Interruptions {
     next_stall_at: Time,
     /// The mean time between stalls of any host.
     fleet_stall_interval: Time,
+    mean_stall_duration: Time,
 }
 
 impl Interruptions {
@@ -61,17 +63,19 @@ impl Interruptions {
             next_pause_at: Time::MAX,
             next_stall_at: Time::MAX,
             fleet_stall_interval: 0,
+            mean_stall_duration: 0,
         }
     }
 
-    /// Starts the pauses and the stalls. `stall_interval` is the mean for each host.
-    pub fn start_schedule(&mut self, now: Time, has_pauses: bool, stall_interval: Option<Time>) {
-        if has_pauses {
+    /// Starts the pauses and the stalls.
+    pub fn start_schedule(&mut self, now: Time, options: &FleetOptions) {
+        if options.pauses {
             self.next_pause_at = now;
         }
-        if let Some(interval) = stall_interval {
+        if let Some(seconds) = options.stall_interval_seconds {
             self.next_stall_at = now;
-            self.fleet_stall_interval = interval / self.logs.len() as Time;
+            self.fleet_stall_interval = convert_seconds(seconds) / self.logs.len() as Time;
+            self.mean_stall_duration = Time::from(options.stall_milliseconds) * MILLISECOND;
         }
     }
 
@@ -91,9 +95,10 @@ impl Interruptions {
                 log.pauses.push(now..now + PAUSE_DURATION);
                 PAUSE_DURATION
             } else {
-                self.next_stall_at += sample_exponential(world, self.fleet_stall_interval);
-                let duration =
-                    sample_exponential(world, MEAN_STALL_DURATION).min(MAX_STALL_DURATION);
+                self.next_stall_at +=
+                    sample_exponential(&mut world.random, self.fleet_stall_interval);
+                let duration = sample_exponential(&mut world.random, self.mean_stall_duration)
+                    .min(MAX_STALL_FACTOR * self.mean_stall_duration);
                 // A stall that starts before all threads have resumed extends the previous one.
                 match log.stalls.last_mut().filter(|stall| now < stall.end + RESUMPTION_TIME) {
                     Some(stall) => stall.end = stall.end.max(now + duration),
@@ -130,6 +135,7 @@ impl Interruptions {
         &self,
         events: impl Iterator<Item = (Time, usize)>,
         max_delay: Time,
+        min_stall_duration: Time,
     ) -> HostStateCounts {
         let mut counts = HostStateCounts::default();
         for (time, host) in events {
@@ -137,7 +143,7 @@ impl Interruptions {
             let contains_event =
                 |range: &Range<Time>| (range.start..range.end + max_delay).contains(&time);
             let mut long_stalls =
-                log.stalls.iter().filter(|it| it.end - it.start >= MIN_RECORDED_STALL_DURATION);
+                log.stalls.iter().filter(|it| it.end - it.start >= min_stall_duration);
             let count = if log.crashed_at.is_some_and(|crashed_at| crashed_at <= time) {
                 &mut counts.crashed
             } else if log.pauses.iter().any(contains_event) {
@@ -151,8 +157,4 @@ impl Interruptions {
         }
         counts
     }
-}
-
-fn sample_exponential(world: &mut World, mean: Time) -> Time {
-    (-(1.0 - world.random.f64()).ln() * mean as f64) as Time
 }

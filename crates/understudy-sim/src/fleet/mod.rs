@@ -1,36 +1,36 @@
-//! Rack losses in a large fleet.
+//! The loss of a host, of racks or of a zone in a large fleet.
 //!
 //! Only the matches that are measured tick and have a player, and only around a failure. The others
-//! exchange keepalives and keep their spares, so links and the arbiter carry their full load.
+//! exchange keepalives and keep their copies, so links and the arbiter carry their full load. With busy shards, all
+//! matches play throughout.
 
 mod interruptions;
+mod options;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 use understudy_core::replica::{ReplicaEvent, SignalCommand};
 use understudy_protocol::ids::SignalId;
 use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::replication::TakeoverCause;
 
 pub use self::interruptions::HostStateCounts;
-use self::interruptions::Interruptions;
+use self::interruptions::{Interruptions, MIN_REPAIR_STALL_DURATION, MIN_VERDICT_STALL_DURATION};
+use self::options::create_scenario;
+pub use self::options::{Failure, FleetOptions, Profile};
 use crate::checker::{PlayerHistory, Property, Violation};
-use crate::network::get_address_index;
 use crate::program::{START_TICKS_SIGNAL, STOP_TICKS_SIGNAL};
-use crate::scenario::{Cluster, MEBIBYTE, MatchPlan, Promises, Scenario, SpareMode};
-use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use crate::runner::RecordKind;
+use crate::scenario::MEBIBYTE;
+use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::World;
 
-const MATCHES_PER_HOST: usize = 150;
-const MAX_RACK_COUNT: usize = 20;
+/// One in this many matches is measured even if it keeps its primary.
+const SAMPLE_INTERVAL: usize = 50;
 
-/// One in this many unaffected matches is measured.
-const UNAFFECTED_SAMPLE_INTERVAL: usize = 50;
-
-/// The matches start within this time, while the links and the arbiter have no limit.
-const START_DURATION: Time = 600 * MILLISECOND;
-const UNLIMITED_BYTES_PER_SECOND: u64 = 1 << 40;
+/// Of more matches that lose their primary, only a sample of about this size is measured.
+const MAX_AFFECTED_SAMPLE_COUNT: usize = 4_000;
 
 /// The time before the failure for which the measured matches play.
 const PLAY_DURATION: Time = 500 * MILLISECOND;
@@ -45,72 +45,23 @@ const MAX_CLAIM_DELAY: Time = SECOND;
 const POLL_INTERVAL: Time = 250 * MILLISECOND;
 const RECOVERY_TIMEOUT: Time = 300 * SECOND;
 
-/// The size of the matches.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Profile {
-    /// 32 MiB, of which 2 MiB change; 0.1 ms a tick.
-    Full,
-    /// 256 MiB, of which 8 MiB change; 2 ms a tick.
-    Large,
-}
-
-/// The parameters of a run.
-#[derive(Debug, Clone, clap::Parser)]
-pub struct FleetOptions {
-    /// The number of hosts, each with 150 primaries, in up to 20 racks.
-    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(6..))]
-    pub host_count: u16,
-    /// The size of the matches.
-    #[arg(long, value_enum, default_value_t = Profile::Full)]
-    pub profile: Profile,
-    /// The MiB/s of each host for seeding and staging, in each direction. 10 Gbit/s is 1192.
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
-    pub link_mebibytes: u32,
-    /// Whether the leader of the first etcd cluster fails with each rack.
-    #[arg(long)]
-    pub loses_arbiter_leader: bool,
-    /// The number of etcd clusters.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=16))]
-    pub arbiter_shard_count: u8,
-    /// The number of racks that fail, one after the other.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..=3))]
-    pub loss_count: u8,
-    /// The seconds after which the next loss is prepared, even if some matches still lack a spare.
-    #[arg(long)]
-    pub max_loss_interval_seconds: Option<u16>,
-    /// Whether a random host pauses for 2 s every 2 s.
-    #[arg(long)]
-    pub pauses: bool,
-    /// The mean seconds between scheduling stalls of each host, which last 20 ms on average.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    pub stall_interval_seconds: Option<u16>,
-    /// The seconds before the first loss, in which the timeouts adapt and the idle load is measured.
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
-    pub warm_up_seconds: u16,
-    /// The failure timeout of a quiet pair of hosts.
-    #[arg(long, default_value_t = DEFAULT_FAILURE_TIMEOUT.as_millis() as u16, value_parser = clap::value_parser!(u16).range(20..))]
-    pub failure_timeout_milliseconds: u16,
-    /// Whether the hosts have `second_spares = false`.
-    #[arg(long)]
-    pub omits_second_spares: bool,
-    /// The seed of all delays and identifiers.
-    #[arg(long, default_value_t = 0)]
-    pub seed: u64,
-}
-
-/// The result of one rack loss.
+/// The result of one loss.
 #[derive(Debug, Clone)]
 pub struct LossReport {
-    /// The longest gap between updates of each match that lost a member, in increasing order.
+    /// The longest gap between updates of each match that lost its primary, in increasing order.
     pub affected_freezes: Vec<Time>,
+    /// The same for a sample of the matches that lost only followers.
+    pub follower_freezes: Vec<Time>,
     /// The same for a sample of the other matches, which includes those on paused hosts.
     pub unaffected_freezes: Vec<Time>,
-    /// The longest of all these freezes. If the only surviving member of a match is paused several
-    /// times in a row, only one pause counts, since no replica can run the match meanwhile.
+    /// The longest of all these freezes. If a surviving member of a match is paused several times in a
+    /// row, only one pause counts, since the match may have no seal quorum meanwhile.
     pub longest_promised_freeze: Time,
-    /// The time from the failure until each match had had a ready spare on a live host. It is absent
-    /// if the next loss came first.
+    /// The time from the failure until each match had had all its copies on live hosts. It is absent
+    /// if that took longer than `max_loss_interval_seconds`.
     pub restaging_time: Option<Time>,
+    /// The triggers of the takeovers from the failure until all measured matches had resumed.
+    pub takeover_causes: Vec<TakeoverCause>,
 }
 
 /// The result of a run.
@@ -120,11 +71,17 @@ pub struct FleetReport {
     pub match_count: usize,
     /// The simulated time from the start of the warm-up.
     pub duration: Time,
-    /// The rack losses, in order.
+    /// The longest gap of each match in the warm-up in increasing order, if all matches play in it.
+    pub warm_up_freezes: Vec<Time>,
+    /// The triggers of the takeovers in the warm-up.
+    pub warm_up_takeover_causes: Vec<TakeoverCause>,
+    /// The number of primaries on each host after the warm-up, in increasing order.
+    pub primary_counts: Vec<usize>,
+    /// The losses, in order.
     pub losses: Vec<LossReport>,
     /// The failure verdicts of all detectors, by the state of the judged host.
     pub verdicts: HostStateCounts,
-    /// The changes of members other than migrations, by the state of the replaced host.
+    /// The takeovers other than migrations, by the state of the host of the former primary.
     pub repairs: HostStateCounts,
     /// The migrations that have separated members in one rack.
     pub migration_count: usize,
@@ -142,20 +99,33 @@ struct Fleet<'a> {
     interruptions: Interruptions,
 }
 
-/// Starts a fleet, stops racks silently, and runs until every match has a spare again.
+/// Starts a fleet, stops hosts silently, and runs until every match has all its copies again.
 pub fn simulate_rack_losses(options: &FleetOptions) -> Result<FleetReport, Violation> {
     let mut world = World::new(create_scenario(options));
     world.arbiter.has_service_time = false;
     let (host_count, match_count) = (world.hosts.len(), world.matches.len());
     let mut fleet = Fleet { options, interruptions: Interruptions::new(&world), world };
-    fleet.wait_for_matches((0..match_count).collect(), |world, index| has_spare(world, index))?;
+    fleet.wait_for_matches((0..match_count).collect(), |world, index| {
+        has_all_copies(world, index)
+    })?;
+
+    if options.advance_microseconds.is_some() {
+        fleet.start_playing((0..match_count).collect())?;
+    }
 
     let world = &mut fleet.world;
+    for host in 0..host_count {
+        if let Some(load) = options.sample_shard_load(host, &mut world.random) {
+            world.get_agent_mut(host).shard.set_load(load, Time::MAX);
+            world.note_disturbance(world.now);
+        }
+    }
+    world.players.iter_mut().for_each(|player| player.history.longest_gap = 0);
     world.arbiter.has_service_time = true;
     world.scenario.cluster.link_bytes_per_second = u64::from(options.link_mebibytes) * MEBIBYTE;
+    world.capacity = options.create_capacity();
     let (started_at, initial_traffic) = (world.now, count_traffic(world));
-    let stall_interval = options.stall_interval_seconds.map(convert_seconds);
-    fleet.interruptions.start_schedule(started_at, options.pauses, stall_interval);
+    fleet.interruptions.start_schedule(started_at, options);
     fleet.run_for(convert_seconds(options.warm_up_seconds))?;
     let [heartbeat_rate, arbiter_request_rate] = std::array::from_fn(|index| {
         let count = count_traffic(&fleet.world)[index] - initial_traffic[index];
@@ -164,22 +134,40 @@ pub fn simulate_rack_losses(options: &FleetOptions) -> Result<FleetReport, Viola
     let count_partners = |host| fleet.world.get_agent(host).placement.list_partners().count();
     let mut partner_counts: Vec<_> = (0..host_count).map(count_partners).collect();
     partner_counts.sort_unstable();
+    let (now, histories) = (fleet.world.now, fleet.world.players.iter().map(|it| &it.history));
+    let mut warm_up_freezes: Vec<_> =
+        histories.map(|history| history.longest_gap.max(now - history.updated_at)).collect();
+    warm_up_freezes.sort_unstable();
+    let warm_up_takeover_causes = std::mem::take(&mut fleet.world.takeover_causes);
+    let mut primary_counts = vec![0; host_count];
+    for index in 0..match_count {
+        primary_counts[fleet.world.slots[get_members(&fleet.world, index)[0]].host] += 1;
+    }
+    primary_counts.sort_unstable();
 
-    let racks = 0..usize::from(options.loss_count);
-    let losses = racks.map(|rack| fleet.measure_loss(rack)).collect::<Result<_, _>>()?;
+    let indexes = 0..usize::from(options.loss_count);
+    let losses = indexes.map(|index| fleet.measure_loss(index)).collect::<Result<_, _>>()?;
     let Fleet { world, interruptions, .. } = fleet;
     let verdicts =
         world.failure_verdicts.iter().map(|(time, agent)| (*time, interruptions.get_host(*agent)));
     let (migrations, repairs): (Vec<_>, Vec<_>) =
         world.stored_records.iter().partition(|it| it.cause == ReconfigurationCause::Migration);
-    let repairs = repairs.iter().filter_map(|it| Some((it.stored_at, it.replaced_host?)));
+    let takeovers = repairs.iter().filter(|it| it.kind == RecordKind::Takeover);
+    let repairs = takeovers.filter_map(|it| Some((it.requested_at, it.replaced_host?)));
     Ok(FleetReport {
         match_count,
         duration: world.now - started_at,
+        warm_up_freezes,
+        warm_up_takeover_causes,
+        primary_counts,
         losses,
-        verdicts: interruptions.count_states(verdicts, MAX_VERDICT_DELAY),
-        repairs: interruptions.count_states(repairs, MAX_CLAIM_DELAY),
-        migration_count: migrations.len(),
+        verdicts: interruptions.count_states(
+            verdicts,
+            MAX_VERDICT_DELAY,
+            MIN_VERDICT_STALL_DURATION,
+        ),
+        repairs: interruptions.count_states(repairs, MAX_CLAIM_DELAY, MIN_REPAIR_STALL_DURATION),
+        migration_count: migrations.iter().filter(|it| it.kind == RecordKind::Removal).count(),
         partner_counts,
         heartbeat_rate,
         arbiter_request_rate,
@@ -192,49 +180,52 @@ impl Fleet<'_> {
         self.interruptions.run_until(&mut self.world, limit)
     }
 
-    fn measure_loss(&mut self, rack: usize) -> Result<LossReport, Violation> {
-        let (match_count, rack_count) =
-            (self.world.matches.len(), self.world.scenario.cluster.rack_count);
+    fn measure_loss(&mut self, loss_index: usize) -> Result<LossReport, Violation> {
+        let (match_count, options) = (self.world.matches.len(), self.options);
+        let is_failing = |host: usize| options.is_failing(loss_index, host);
         let is_affected = |world: &World, index: usize| {
-            get_members(world, index)
-                .iter()
-                .any(|slot| world.slots[*slot].host % rack_count == rack)
+            is_failing(world.slots[get_members(world, index)[0]].host)
         };
-        let measured: Vec<_> = (0..match_count)
-            .filter(|index| {
-                index.is_multiple_of(UNAFFECTED_SAMPLE_INTERVAL) || is_affected(&self.world, *index)
-            })
-            .collect();
-        measured.iter().for_each(|index| self.world.add_player(*index));
-        self.wait_for_matches(measured.clone(), |world, index| {
-            request_ticks(world, index, true) && get_player_history(world, index).update_count > 0
-        })?;
+        let (affected, others): (Vec<_>, Vec<_>) =
+            (0..match_count).partition(|index| is_affected(&self.world, *index));
+        let affected_interval = affected.len().div_ceil(MAX_AFFECTED_SAMPLE_COUNT).max(1);
+        let mut measured: Vec<_> = affected.into_iter().step_by(affected_interval).collect();
+        measured.extend(others.into_iter().filter(|index| index.is_multiple_of(SAMPLE_INTERVAL)));
+        measured.sort_unstable();
+        match options.advance_microseconds {
+            Some(_) => measured = (0..match_count).collect(),
+            None => self.start_playing(measured.clone())?,
+        }
         self.run_for(PLAY_DURATION)?;
 
         // A pause may have moved a member since the players joined.
-        let (affected, unaffected): (Vec<_>, Vec<_>) =
+        let (affected, others): (Vec<_>, Vec<_>) =
             measured.iter().partition(|index| is_affected(&self.world, **index));
         // It may even have moved all. The loss then waits for members, since it would measure nothing.
         if affected.is_empty() {
             self.stop_playing(measured)?;
-            return self.measure_loss(rack);
+            return self.measure_loss(loss_index);
         }
         let failed_at = self.world.now;
-        let find_only_survivor = |index: &usize| {
+        let list_survivors = |index: &usize| -> Vec<_> {
             let members = get_members(&self.world, *index).into_iter();
-            let survivor = members
-                .map(|slot| self.world.slots[slot].host)
-                .find(|host| host % rack_count != rack);
-            survivor.filter(|_| is_affected(&self.world, *index))
+            let hosts = members.map(|slot| self.world.slots[slot].host);
+            hosts.filter(|host| !is_failing(*host)).collect()
         };
-        let survivors: Vec<_> = measured.iter().map(find_only_survivor).collect();
+        let (followers, unaffected): (Vec<_>, Vec<_>) = (others.into_iter()).partition(|index| {
+            list_survivors(index).len() < get_members(&self.world, *index).len()
+        });
+        let survivors: Vec<_> = measured.iter().map(list_survivors).collect();
         measured.iter().for_each(|index| {
             let player = get_player(&self.world, *index);
             self.world.players[player].history.longest_gap = 0;
         });
-        for host in (rack..self.world.hosts.len()).step_by(rack_count) {
+        for host in (0..self.world.hosts.len()).filter(|host| is_failing(*host)) {
             self.interruptions.crash_host(&mut self.world, host);
         }
+        self.world.takeover_causes.clear();
+        self.world.arbiter.request_delay =
+            (Time::from(options.arbiter_delay_milliseconds) * MILLISECOND, Time::MAX);
         if self.options.loses_arbiter_leader {
             self.world.arbiter.shards[0].elected_at =
                 failed_at + self.world.random.u64(ELECTION_DURATIONS);
@@ -242,38 +233,53 @@ impl Fleet<'_> {
         self.wait_for_matches(measured.clone(), |world, index| {
             get_player_history(world, index).updated_at > failed_at + POLL_INTERVAL / 2
         })?;
-        let [affected_freezes, unaffected_freezes] = [affected, unaffected].map(|matches| {
-            let histories = matches.iter().map(|index| get_player_history(&self.world, *index));
-            let mut freezes: Vec<_> = histories.map(|history| history.longest_gap).collect();
-            freezes.sort_unstable();
-            freezes
-        });
-        let measure_freeze = |(index, survivor): (&usize, Option<usize>)| {
+        let [affected_freezes, follower_freezes, unaffected_freezes] =
+            [affected, followers, unaffected].map(|matches| {
+                let histories = matches.iter().map(|index| get_player_history(&self.world, *index));
+                let mut freezes: Vec<_> = histories.map(|history| history.longest_gap).collect();
+                freezes.sort_unstable();
+                freezes
+            });
+        let measure_freeze = |(index, survivors): (&usize, Vec<usize>)| {
             let freeze = get_player_history(&self.world, *index).longest_gap;
             let period = failed_at..failed_at + freeze;
-            freeze - survivor.map_or(0, |it| self.interruptions.measure_repeated_pauses(it, period))
+            let measure_pauses =
+                |host| self.interruptions.measure_repeated_pauses(host, period.clone());
+            freeze - survivors.into_iter().map(measure_pauses).max().unwrap_or(0)
         };
         let longest_promised_freeze =
             measured.iter().zip(survivors).map(measure_freeze).max().unwrap_or(0);
-        tracing::info!("rack {rack}: freeze {}", format_freezes(&affected_freezes));
+        tracing::info!("loss {loss_index}: freeze {}", format_freezes(&affected_freezes));
+        let takeover_causes = std::mem::take(&mut self.world.takeover_causes);
         self.stop_playing(measured)?;
 
         let next_loss_at = (self.options.max_loss_interval_seconds)
-            .filter(|_| rack + 1 < self.options.loss_count.into())
             .map_or(Time::MAX, |seconds| failed_at + convert_seconds(seconds));
         self.wait_for_matches((0..match_count).collect(), |world, index| {
-            world.now >= next_loss_at || has_spare(world, index)
+            world.now >= next_loss_at || has_all_copies(world, index)
         })?;
         let restaging_time = (self.world.now < next_loss_at).then(|| self.world.now - failed_at);
         Ok(LossReport {
             affected_freezes,
+            follower_freezes,
             unaffected_freezes,
             longest_promised_freeze,
             restaging_time,
+            takeover_causes,
+        })
+    }
+
+    fn start_playing(&mut self, matches: Vec<usize>) -> Result<(), Violation> {
+        matches.iter().for_each(|index| self.world.add_player(*index));
+        self.wait_for_matches(matches, |world, index| {
+            request_ticks(world, index, true) && get_player_history(world, index).update_count > 0
         })
     }
 
     fn stop_playing(&mut self, matches: Vec<usize>) -> Result<(), Violation> {
+        if self.options.advance_microseconds.is_some() {
+            return Ok(());
+        }
         matches.iter().for_each(|index| self.world.close_player(get_player(&self.world, *index)));
         self.wait_for_matches(matches, |world, index| request_ticks(world, index, false))
     }
@@ -312,44 +318,15 @@ pub fn format_freezes(freezes: &[Time]) -> String {
     format!("of {} matches, ms: p50 {p50}, p90 {p90}, p99 {p99}, max {max}", freezes.len())
 }
 
-fn convert_seconds(seconds: u16) -> Time {
-    Time::from(seconds) * SECOND
+/// Returns the number of each of `causes`.
+pub fn format_causes(causes: &[TakeoverCause]) -> String {
+    let mut counts: BTreeMap<&str, usize> = BTreeMap::new();
+    causes.iter().for_each(|cause| *counts.entry(cause.into()).or_default() += 1);
+    format!("{counts:?}")
 }
 
-fn create_scenario(options: &FleetOptions) -> Scenario {
-    let host_count = usize::from(options.host_count);
-    let (memory_mebibytes, changing_mebibytes, step_duration) = match options.profile {
-        Profile::Full => (32, 2, 100 * MICROSECOND),
-        Profile::Large => (256, 8, 2 * MILLISECOND),
-    };
-    let match_count = host_count * MATCHES_PER_HOST;
-    let create_plan = |index: usize| MatchPlan {
-        start_at: Some(250 * MILLISECOND + START_DURATION * index as u64 / match_count as u64),
-        player_count: 0,
-        is_ticking: false,
-        step_duration,
-        memory_bytes: memory_mebibytes * MEBIBYTE,
-        changing_bytes: changing_mebibytes * MEBIBYTE,
-        spare_mode: if options.omits_second_spares { SpareMode::Replay } else { SpareMode::Auto },
-        ..MatchPlan::default()
-    };
-    let cluster = Cluster {
-        host_count,
-        rack_count: host_count.min(MAX_RACK_COUNT),
-        link_bytes_per_second: UNLIMITED_BYTES_PER_SECOND,
-        failure_timeout: Duration::from_millis(options.failure_timeout_milliseconds.into()),
-        arbiter_shard_count: options.arbiter_shard_count.into(),
-        ..Cluster::default()
-    };
-    let matches = (0..match_count).map(create_plan).collect();
-    Scenario {
-        seed: options.seed,
-        cluster,
-        matches,
-        faults: Vec::new(),
-        defect: None,
-        promises: Promises::default(),
-    }
+fn convert_seconds(seconds: u16) -> Time {
+    Time::from(seconds) * SECOND
 }
 
 /// Returns the heartbeats and the arbiter requests of all hosts so far.
@@ -385,16 +362,10 @@ fn request_ticks(world: &mut World, match_index: usize, should_tick: bool) -> bo
     false
 }
 
-/// Returns whether the match is protected, and its backup knows of a ready spare on a live host.
-fn has_spare(world: &World, match_index: usize) -> bool {
-    let Some(record) = world.arbiter.get_record(match_index) else { return false };
-    let primary = world.find_members(record)[0];
-    world.slots[primary].replica.as_ref().is_some_and(|replica| {
-        replica.is_protected()
-            && replica.is_spare_settled()
-            && replica.get_spare().is_some_and(|spare| {
-                spare.is_ready
-                    && world.hosts[get_address_index(spare.host.peer_address)].agent.is_some()
-            })
-    })
+/// Returns whether the match has all its copies, on live hosts.
+fn has_all_copies(world: &World, match_index: usize) -> bool {
+    let members = world.list_members(match_index);
+    world.find_primary(match_index).is_some_and(|primary| primary.is_settled())
+        && members.len() == world.matches[match_index].plan.copies.get_member_count()
+        && members.iter().all(|slot| world.slots[*slot].has_process())
 }

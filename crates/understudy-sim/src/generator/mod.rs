@@ -6,37 +6,23 @@ use fastrand::Rng;
 use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 
 use crate::scenario::{
-    Cluster, Direction, Fault, Impairment, MEBIBYTE, MatchPlan, PlannedFault, Promises, Remote,
-    Scenario, SpareDamage, SpareMode, Stage, Target, Trigger,
+    Cluster, Copies, Direction, Fault, Impairment, MEBIBYTE, MatchPlan, PlannedFault, Remote,
+    Scenario, SpareDamage, Stage, Target, Trigger,
 };
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// The number of kinds in `generate_fault`.
 const FAULT_KIND_COUNT: u32 = 32;
 
-/// A distribution of scenarios.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Profile {
-    /// Faults of the primary, the backup and the spare, with the promises `pair`.
-    #[default]
-    Pair,
-    /// Also zones, simultaneous crashes, and slow or lossy members, with the promises `quorum`.
-    Quorum,
-}
-
-impl Profile {
-    /// Returns the scenario of `seed` in this profile.
-    pub fn generate_scenario(self, seed: u64) -> Scenario {
-        let mut scenario = generate_scenario(seed);
-        if self == Self::Quorum {
-            quorum::extend_scenario(&mut scenario);
-        }
-        scenario
-    }
-}
-
-/// Returns the scenario of `seed` in [`Profile::Pair`].
+/// Returns the scenario of `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
+    let mut scenario = generate_base_scenario(seed);
+    quorum::extend_scenario(&mut scenario);
+    scenario
+}
+
+/// Returns up to six hosts, and faults that each have one target.
+fn generate_base_scenario(seed: u64) -> Scenario {
     // The scenario and its run draw from different sequences.
     let random = &mut Rng::with_seed(!seed);
     let host_count = choose_item(random, [2, 3, 3, 3, 4, 4, 4, 5, 6]);
@@ -102,7 +88,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if random.u8(..16) == 0 {
         faults.extend(generate_latent_damage(random, time, host_count));
     }
-    Scenario { seed, cluster, matches, faults, defect: None, promises: Promises::Pair }
+    Scenario { seed, cluster, matches, faults, defect: None }
 }
 
 fn choose_item<T: Copy, const COUNT: usize>(random: &mut Rng, items: [T; COUNT]) -> T {
@@ -143,7 +129,7 @@ fn generate_match(random: &mut Rng) -> MatchPlan {
         preemption_tick: (random.u8(..10) == 0).then(|| random.u32(1..50)),
         memory_bytes,
         changing_bytes: memory_bytes / 16,
-        spare_mode: choose_item(random, [SpareMode::Auto, SpareMode::Replay, SpareMode::Pages]),
+        copies: choose_item(random, [Copies::Four, Copies::Three, Copies::Pages]),
         has_gateway: random.u8(..8) == 0,
     }
 }
@@ -177,13 +163,13 @@ fn generate_lease_race(random: &mut Rng, time: Time, match_index: usize) -> [Pla
     let slow_path = Impairment { delay: random.u64(..25 * MILLISECOND), ..Impairment::default() };
     let slow_path = Fault::Network(Remote::Host(Target::Backup), Direction::Both, slow_path);
     let aim = |stage| Trigger::Stage { stage, not_before: time, delay: 0 };
-    let partition_stage = choose_item(random, [Stage::SeedingStarted, Stage::Sealed]);
+    let partition_stage = choose_item(random, [Stage::ClaimSent, Stage::ClaimStored]);
     let second_fault = choose_item(random, [migration, Fault::KillProcess]);
     [
         (Trigger::At(time.saturating_sub(300 * MILLISECOND)), Target::Primary, slow_path),
         (Trigger::At(time), Target::Primary, migration),
         (aim(partition_stage), Target::Primary, partition(Remote::Hosts)),
-        (aim(Stage::ClaimStored), Target::Seeder, second_fault),
+        (aim(Stage::Sealed), Target::Seeder, second_fault),
     ]
     .map(|(trigger, target, fault)| PlannedFault {
         trigger,
@@ -194,7 +180,7 @@ fn generate_lease_race(random: &mut Rng, time: Time, match_index: usize) -> [Pla
     })
 }
 
-/// Returns a claim that lands after its timeout, and a reason for its sender to abandon the candidate.
+/// Returns a claim that lands after its timeout, and a reason for its sender to give it up.
 fn generate_late_claim(random: &mut Rng, time: Time, match_index: usize) -> [PlannedFault; 2] {
     let slow_path =
         Impairment { delay: random.u64(2 * SECOND..4 * SECOND), ..Impairment::default() };
@@ -202,14 +188,14 @@ fn generate_late_claim(random: &mut Rng, time: Time, match_index: usize) -> [Pla
     let partition =
         Fault::Network(Remote::Host(Target::Candidate), Direction::Both, Impairment::PARTITION);
     let second_fault = choose_item(random, [partition, partition, Fault::Crash, Fault::Pause]);
-    [(Stage::Sealed, slow_path), (Stage::ClaimSent, second_fault)].map(|(stage, fault)| {
-        PlannedFault {
-            trigger: Trigger::Stage { stage, not_before: time, delay: 0 },
-            match_index,
-            target: Target::Seeder,
-            fault,
-            duration: random.u64(SECOND..3 * SECOND),
-        }
+    // The first precedes the claim of a takeover, and the second that of a new member.
+    let slow_stage = choose_item(random, [Stage::Suspected, Stage::CandidateCreated]);
+    [(slow_stage, slow_path), (Stage::ClaimSent, second_fault)].map(|(stage, fault)| PlannedFault {
+        trigger: Trigger::Stage { stage, not_before: time, delay: 0 },
+        match_index,
+        target: Target::Seeder,
+        fault,
+        duration: random.u64(SECOND..3 * SECOND),
     })
 }
 

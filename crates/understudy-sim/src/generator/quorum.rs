@@ -1,34 +1,33 @@
-//! The additions of [`Profile::Quorum`]: zones, more hosts, and faults that concern several members.
+//! Zones, more hosts, faults that concern several members, and losses of the arbiter's data.
 
 use fastrand::Rng;
 use understudy_protocol::records::MAX_MEMBER_COUNT;
 
 use super::{choose_item, sample_logarithmic};
 use crate::scenario::{
-    Direction, FailureDomain, Fault, Impairment, MatchPlan, PlannedFault, Promises, Remote,
-    Scenario, SpareMode, Stall, Target, Trigger,
+    Copies, Direction, FailureDomain, Fault, Impairment, MatchPlan, PlannedFault, Remote, Scenario,
+    Stall, Target, Trigger,
 };
 use crate::time::{MILLISECOND, SECOND, Time};
-
-#[cfg(doc)]
-use super::Profile;
 
 /// A time at which most matches have all their copies.
 const SETTLED_TIME: Time = 2 * SECOND;
 
 /// Adds hosts, zones and up to two bursts of faults to `scenario`.
 pub(super) fn extend_scenario(scenario: &mut Scenario) {
-    // A third sequence, so the faults of the other profile stay as they are.
+    // A third sequence, so the faults of the base scenario stay as they are.
     let random = &mut Rng::with_seed(scenario.seed.rotate_left(32) ^ 0x5a5a_5a5a);
     let cluster = &mut scenario.cluster;
-    scenario.promises = Promises::Quorum;
     cluster.host_count = cluster.host_count.max(choose_item(random, [2, 4, 4, 5, 6, 6, 9]));
     if random.bool() {
         cluster.rack_count = random.usize(cluster.rack_count..=cluster.host_count);
     }
     cluster.zone_count = choose_item(random, [0, 0, 1, 2, 3, 3]).min(cluster.rack_count);
     for plan in &mut scenario.matches {
-        plan.spare_mode = choose_item(random, [plan.spare_mode, SpareMode::Auto]);
+        plan.copies = choose_item(
+            random,
+            [plan.copies, plan.copies, Copies::Four, Copies::Four, Copies::Two],
+        );
     }
 
     // In half of the scenarios the first burst meets all copies, and the other faults follow it.
@@ -42,7 +41,7 @@ pub(super) fn extend_scenario(scenario: &mut Scenario) {
                 player_count: player_count.max(1),
                 memory_bytes,
                 changing_bytes,
-                spare_mode: SpareMode::Auto,
+                copies: Copies::Four,
                 ..MatchPlan::default()
             };
             scenario.cluster.player_latency = MILLISECOND;
@@ -62,6 +61,14 @@ pub(super) fn extend_scenario(scenario: &mut Scenario) {
         }
         time += sample_logarithmic(random, 10 * MILLISECOND, 4 * SECOND);
     }
+    if !scenario.faults.is_empty() && random.u8(..12) == 0 {
+        for _ in 0..choose_item(random, [1, 1, 1, 2]) {
+            let neighbour = scenario.faults[random.usize(..scenario.faults.len())];
+            let claim_count = choose_item(random, [0, 1, 2, u8::MAX]);
+            let fault = Fault::ArbiterDataLoss { claim_count };
+            scenario.faults.push(PlannedFault { fault, duration: 3 * SECOND, ..neighbour });
+        }
+    }
 }
 
 /// Returns faults with their delays from the start of the burst.
@@ -71,7 +78,7 @@ fn generate_burst(random: &mut Rng) -> Vec<(Time, Target, Fault)> {
     random.shuffle(&mut members);
     let delay = if random.bool() { 0 } else { random.u64(..100 * MILLISECOND) };
     let hit_two_members = |fault| vec![(0, members[0], fault), (delay, members[1], fault)];
-    match random.u8(..10) {
+    match random.u8(..13) {
         0 | 1 => hit_two_members(Fault::Crash),
         2 => hit_two_members(Fault::CrashDomain(FailureDomain::Rack)),
         3 => vec![(0, members[0], Fault::CrashDomain(FailureDomain::Zone))],
@@ -82,8 +89,20 @@ fn generate_burst(random: &mut Rng) -> Vec<(Time, Target, Fault)> {
             (0, follower, create_packet_loss(choose_item(random, [0.1, 0.2, 0.3]))),
             (delay, Target::Primary, Fault::Crash),
         ],
+        9 => vec![(0, members[0], generate_damage(random))],
+        10 => {
+            let second_faults =
+                [generate_damage(random), Fault::Crash, Fault::Pause, Fault::KillProcess];
+            let second_fault = choose_item(random, second_faults);
+            vec![(0, members[0], generate_damage(random)), (delay, members[1], second_fault)]
+        }
+        11 => vec![(0, members[0], Fault::KillProcess), (delay, members[1], Fault::Crash)],
         _ => vec![(0, Target::Primary, generate_degradation(random))],
     }
+}
+
+fn generate_damage(random: &mut Rng) -> Fault {
+    choose_item(random, [Fault::Drift, Fault::Drift, Fault::DamageMemory, Fault::CrashProgram])
 }
 
 fn create_packet_loss(loss: f64) -> Fault {

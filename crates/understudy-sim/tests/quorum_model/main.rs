@@ -5,6 +5,8 @@
 mod clocks;
 mod data_loss;
 mod execution;
+mod files;
+mod forced_stop;
 mod players;
 mod replica_set;
 mod replication;

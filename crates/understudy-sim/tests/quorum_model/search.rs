@@ -33,6 +33,8 @@ pub enum Violation {
     NeedlessLoss,
     /// The recorded end lacks a released step, or differs from an earlier recorded end.
     WrongFinalStep,
+    /// A comparison reports damage, although no process is damaged.
+    FalseDamageReport,
     /// A new epoch does not exceed all earlier ones.
     ReissuedEpoch,
 }

@@ -2,15 +2,15 @@
 
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchOutcome;
-use understudy_sim::scenario::Target::{Backup, Host, Primary, Seeder};
+use understudy_sim::scenario::Target::{Backup, Host, Member, Primary, Seeder};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Stage,
+    Copies, Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Stage,
 };
 use understudy_sim::time::MILLISECOND;
-use understudy_sim::{Outcome, run_scenario};
+use understudy_sim::{Outcome, StoredRecord, run_scenario};
 
-use crate::plans::{START, aim_fault, plan_fault};
-use crate::variants::{assert_each, run_faults, run_variants};
+use crate::plans::{SETTLED_TIME, START, aim_fault, plan_fault};
+use crate::variants::{assert_each, run_faults, run_variants, run_with_copies};
 
 #[track_caller]
 fn assert_aborted_by(outcomes: &[Outcome], max_milliseconds: u64) {
@@ -22,67 +22,92 @@ fn assert_aborted_by(outcomes: &[Outcome], max_milliseconds: u64) {
     });
 }
 
-#[test]
-fn either_member_or_both_abort_a_running_match() {
-    for targets in [&[Primary][..], &[Backup], &[Primary, Backup]] {
-        let faults: Vec<_> =
-            targets.iter().map(|it| plan_fault(START, *it, Fault::Abort, 0)).collect();
-        assert_aborted_by(&run_faults(4, &faults), START + 20);
-    }
+fn get_last_record(outcome: &Outcome) -> &StoredRecord {
+    outcome.records.last().expect("the match has started")
 }
 
-#[test]
-fn member_aborts_a_match_that_is_frozen_for_lack_of_a_host() {
-    for (absent, survivor) in [(Primary, Backup), (Backup, Primary)] {
-        let faults = [
-            plan_fault(START, absent, Fault::Pause, 3_000),
-            plan_fault(START + 1_000, survivor, Fault::Abort, 0),
-        ];
-        assert_aborted_by(&run_faults(2, &faults), START + 1_020);
-    }
-}
-
-#[test]
-fn member_aborts_a_match_whose_processes_are_both_stopped() {
-    let faults = [
-        plan_fault(START, Primary, Fault::StopProcess, 3_000),
-        plan_fault(START, Backup, Fault::StopProcess, 3_000),
-        plan_fault(START + 1_000, Primary, Fault::Abort, 0),
-    ];
-    assert_aborted_by(&run_faults(4, &faults), START + 1_020);
-}
-
-#[test]
-fn abort_within_a_step_never_depends_on_the_files_of_an_absent_backup() {
-    let faults = [
-        plan_fault(START, Primary, Fault::StopProcess, 3_000),
-        plan_fault(START + 50, Backup, Fault::Pause, 3_000),
-        plan_fault(START + 1_500, Primary, Fault::Abort, 0),
-    ];
-    assert_each(&run_faults(2, &faults), |outcome| {
-        outcome.records.last().is_some_and(|it| it.final_host == Some(it.member_hosts[0]))
+/// The files of a stop are those of its primary, which has run exactly the log.
+#[track_caller]
+fn assert_final_primary(outcomes: &[Outcome]) {
+    assert_each(outcomes, |it| {
+        get_last_record(it).final_host == Some(get_last_record(it).member_hosts[0])
     });
 }
 
 #[test]
-fn abort_within_a_step_accepts_the_files_of_a_member_that_answers() {
-    for target in [Primary, Backup] {
+fn primary_aborts_a_running_match_at_once() {
+    for targets in [&[Primary][..], &[Primary, Backup]] {
+        let faults: Vec<_> =
+            targets.iter().map(|it| plan_fault(START, *it, Fault::Abort, 0)).collect();
+        let outcomes = run_faults(4, &faults);
+        assert_aborted_by(&outcomes, START + 20);
+        assert_final_primary(&outcomes);
+    }
+}
+
+/// It first leaves 1 s to the primary, which usually has the same request.
+#[test]
+fn first_follower_takes_over_to_abort_a_running_match() {
+    let outcomes = run_faults(4, &[plan_fault(START, Member(1), Fault::Abort, 0)]);
+    assert_aborted_by(&outcomes, START + 1_100);
+    assert_final_primary(&outcomes);
+}
+
+#[test]
+fn member_aborts_a_match_that_is_frozen_for_lack_of_a_host() {
+    for absent in [Primary, Backup] {
+        // The survivor is the primary by then.
+        let faults = [
+            plan_fault(START, absent, Fault::Pause, 3_000),
+            plan_fault(START + 1_000, Primary, Fault::Abort, 0),
+        ];
+        let outcomes = run_faults(2, &faults);
+        assert_aborted_by(&outcomes, START + 1_020);
+        assert_final_primary(&outcomes);
+    }
+}
+
+#[test]
+fn abort_waits_for_the_end_of_a_step_that_a_member_can_finish() {
+    for host_count in [2, 4] {
         let faults = [
             plan_fault(START, Primary, Fault::StopProcess, 3_000),
             plan_fault(START, Backup, Fault::StopProcess, 3_000),
+            plan_fault(START + 1_000, Primary, Fault::Abort, 0),
+        ];
+        let outcomes = run_faults(host_count, &faults);
+        assert_aborted_by(&outcomes, START + 3_100);
+        assert_final_primary(&outcomes);
+    }
+}
+
+#[test]
+fn abort_within_a_step_never_depends_on_the_files_of_an_absent_follower() {
+    let faults = [
+        plan_fault(START, Primary, Fault::StopProcess, 3_000),
+        plan_fault(START + 50, Backup, Fault::Pause, 5_000),
+        plan_fault(START + 1_500, Primary, Fault::Abort, 0),
+    ];
+    assert_final_primary(&run_faults(2, &faults));
+}
+
+#[test]
+fn abort_of_a_match_whose_processes_all_hang_is_recorded_after_10_s() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START, Primary, Fault::StopProcess, 14_000),
+            plan_fault(START, Backup, Fault::StopProcess, 14_000),
             plan_fault(START + 1_500, target, Fault::Abort, 0),
         ];
         let outcomes = run_faults(2, &faults);
-        assert_aborted_by(&outcomes, START + 1_520);
-        assert!(outcomes.iter().any(|it| it.records.last().unwrap().final_host.is_none()));
+        assert_aborted_by(&outcomes, START + 11_620);
+        assert_each(&outcomes, |it| get_last_record(it).final_host.is_some());
     }
 }
 
 #[test]
 fn abort_takes_effect_at_each_stage_of_a_failover() {
-    for stage in
-        [Stage::SeedingStarted, Stage::Sealed, Stage::ClaimSent, Stage::ClaimStored, Stage::Resumed]
-    {
+    for stage in [Stage::ClaimSent, Stage::ClaimStored, Stage::Sealed, Stage::Resumed] {
         let faults = [
             plan_fault(START, Primary, Fault::Crash, 0),
             aim_fault(stage, Seeder, Fault::Abort, 0),
@@ -103,16 +128,6 @@ fn has_recorded_signal(outcome: &Outcome) -> bool {
 }
 
 #[test]
-fn aborted_backup_records_an_exit_that_the_primary_has_not_reached() {
-    let faults = [
-        plan_fault(START, Primary, Fault::StopProcess, 3_000),
-        plan_fault(START + 200, Backup, Fault::Abort, 0),
-    ];
-    // A primary that is stopped within a step logs no signal, and that match is aborted.
-    assert!(run_with_sigterm(&faults).iter().any(has_recorded_signal));
-}
-
-#[test]
 fn aborted_backup_records_the_exit_that_the_players_were_sent() {
     let arbiter_loss = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
     let faults = [
@@ -122,20 +137,31 @@ fn aborted_backup_records_the_exit_that_the_players_were_sent() {
     assert_each(&run_with_sigterm(&faults), has_recorded_signal);
 }
 
-/// The backup receives the same messages as if both had crashed, and the players had been told so.
+/// Players have not been told of such an exit, and no second process has confirmed it.
 #[test]
-fn aborted_backup_that_is_cut_off_records_its_own_crash() {
+fn aborted_follower_does_not_record_an_exit_that_was_not_released() {
     let cut = Fault::Network(Remote::Hosts, Direction::Outbound, Impairment::PARTITION);
     let faults = [
         plan_fault(START, Backup, Fault::CrashProgram, 0),
         plan_fault(START, Backup, cut, 3_000),
         plan_fault(START + 200, Backup, Fault::Abort, 0),
     ];
-    assert!(run_faults(2, &faults).iter().any(has_recorded_signal));
+    assert_aborted_by(&run_faults(2, &faults), START + 3_000);
 }
 
 #[test]
 fn match_does_not_play_on_while_its_abort_is_claimed() {
+    let delay = Impairment { delay: 300 * MILLISECOND, ..Impairment::default() };
+    let faults = [
+        plan_fault(START, Primary, Fault::Network(Remote::Arbiter, Direction::Both, delay), 3_000),
+        plan_fault(START + 10, Primary, Fault::Abort, 0),
+    ];
+    assert_aborted_by(&run_with_exit(2, &faults, START + 100), START + 1_500);
+}
+
+/// The follower takes over after 1 s. The SIGTERM arrives while it claims the end.
+#[test]
+fn match_does_not_play_on_while_a_follower_claims_its_abort() {
     let impair_arbiter = |impairment| Fault::Network(Remote::Arbiter, Direction::Both, impairment);
     let delay = Impairment { delay: 300 * MILLISECOND, ..Impairment::default() };
     let faults = [
@@ -143,7 +169,7 @@ fn match_does_not_play_on_while_its_abort_is_claimed() {
         plan_fault(START, Backup, impair_arbiter(delay), 3_000),
         plan_fault(START + 10, Backup, Fault::Abort, 0),
     ];
-    assert_aborted_by(&run_with_exit(2, &faults, START + 700), START + 1_500);
+    assert_aborted_by(&run_with_exit(2, &faults, START + 1_800), START + 2_500);
 }
 
 /// Runs `faults`, and sends SIGTERM at `exit_milliseconds`.
@@ -233,4 +259,58 @@ fn abort_keeps_the_exit_status_after_a_takeover_whose_process_has_failed() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn followers_that_have_the_log_confirm_the_files_of_a_stop() {
+    let mut faults =
+        [2, 3].map(|index| plan_fault(SETTLED_TIME, Member(index), Fault::Crash, 0)).to_vec();
+    faults.push(plan_fault(SETTLED_TIME + 20, Primary, Fault::Abort, 0));
+    assert_each(&run_with_copies(Copies::Four, 4, &faults), |it| it.export_count == 2);
+}
+
+/// The race of seed 99693. The member that records the end has run fewer steps than the one that it names.
+#[test]
+fn files_of_a_forced_stop_are_of_the_step_of_its_output() {
+    let partition = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
+    for (copies, aborting_indexes) in [Copies::Three, Copies::Four]
+        .into_iter()
+        .flat_map(|copies| [&[1][..], &[2], &[1, 2], &[0, 1, 2]].map(|it| (copies, it)))
+    {
+        for delay in [0, 30, 60] {
+            let time = SETTLED_TIME + delay;
+            let mut faults: Vec<_> =
+                (0..4).map(|host| plan_fault(time, Host(host), partition, 15_000)).collect();
+            faults.extend(
+                aborting_indexes
+                    .iter()
+                    .map(|it| plan_fault(time + 1, Member(*it), Fault::Abort, 0)),
+            );
+            assert_each(&run_with_copies(copies, 4, &faults), |it| it.export_count > 0);
+        }
+    }
+}
+
+/// Two followers get the stop, and neither could seal after a takeover. The log of member 3 ends
+/// `lag_milliseconds` early.
+fn run_forced_stop_with_isolated_members(lag_milliseconds: u64) {
+    let partition = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
+    let time = SETTLED_TIME + lag_milliseconds;
+    let mut faults = vec![plan_fault(SETTLED_TIME, Member(3), partition, 30_000)];
+    faults.extend((0..3).map(|index| plan_fault(time, Member(index), partition, 30_000)));
+    faults.extend(
+        [(100, 1), (300, 3)]
+            .map(|(delay, index)| plan_fault(time + delay, Member(index), Fault::Abort, 0)),
+    );
+    assert_each(&run_with_copies(Copies::Four, 4, &faults), |it| it.export_count == 1);
+}
+
+#[test]
+fn final_replica_of_a_forced_stop_runs_the_released_steps_in_its_log() {
+    run_forced_stop_with_isolated_members(0);
+}
+
+#[test]
+fn files_of_a_forced_stop_have_the_released_steps_that_the_claimant_has_not_received() {
+    run_forced_stop_with_isolated_members(500);
 }

@@ -1,15 +1,17 @@
 //! The arbiter loses or rolls back the record of a match.
 
+use understudy_sim::generate_scenario;
 use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
-use understudy_sim::scenario::{Fault, PlannedFault, Stage};
-use understudy_sim::{generate_scenario, run_scenario};
+use understudy_sim::scenario::{Copies, Fault, PlannedFault, Stage};
 
 use crate::plans::{ISOLATION, PAIR_PARTITION, START, aim_fault, plan_fault};
-use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_faults};
+use crate::variants::{
+    assert_each, assert_failovers, assert_freeze, run_faults, run_with_copies, run_with_trace,
+};
 
 const LOSS_TIME: u64 = START + 2_000;
 
-/// The time after which an operator decides. No match may wait for that while both members live.
+/// The time after which an operator decides. No match may wait for that while all members live.
 const OPERATOR_DELAY: u64 = 8_000;
 
 /// An old record of the current epoch, one of an earlier epoch, and none.
@@ -30,7 +32,7 @@ fn primary_restores_its_record_and_a_later_failover_needs_no_operator() {
             let crash = plan_fault(LOSS_TIME + 1_000, target, Fault::Crash, 0);
             let outcomes = run_faults(5, &[plan_migration(START), loss, crash]);
             assert_freeze(&outcomes, 350);
-            assert_reconfigurations(&outcomes, 2);
+            assert_failovers(&outcomes, 2);
         }
     }
 }
@@ -48,13 +50,18 @@ fn match_plays_on_through_a_false_verdict_or_a_migration_just_after_the_loss() {
 }
 
 #[test]
-fn sole_survivor_waits_for_the_operator() {
+fn match_without_a_primary_or_a_commit_quorum_waits_for_the_operator() {
     for loss in plan_losses() {
-        for target in [Primary, Backup] {
-            let outcomes =
-                run_faults(4, &[loss, plan_fault(LOSS_TIME + 1, target, Fault::Crash, 0)]);
-            assert_each(&outcomes, |it| it.longest_gap >= (OPERATOR_DELAY - 100) * 1_000_000);
-            assert_reconfigurations(&outcomes, 1);
+        for copies in [Copies::Pages, Copies::Three, Copies::Four] {
+            for target in [Primary, Backup] {
+                let faults = [loss, plan_fault(LOSS_TIME + 1, target, Fault::Crash, 0)];
+                let outcomes = run_with_copies(copies, 4, &faults);
+                let must_wait = (copies, target) != (Copies::Four, Backup);
+                assert_each(&outcomes, |it| {
+                    (it.longest_gap >= (OPERATOR_DELAY - 100) * 1_000_000) == must_wait
+                });
+                assert_failovers(&outcomes, 1);
+            }
         }
     }
 }
@@ -64,7 +71,7 @@ fn deposed_primary_that_was_away_throughout_claims_nothing() {
     for loss in plan_losses() {
         for fault in [Fault::Pause, ISOLATION] {
             let absence = plan_fault(START, Primary, fault, LOSS_TIME - START + 1);
-            assert_reconfigurations(&run_faults(5, &[absence, loss]), 1);
+            assert_failovers(&run_faults(5, &[absence, loss]), 1);
         }
     }
 }
@@ -90,7 +97,7 @@ fn generated_scenarios_with_a_loss_beside_each_second_fault_pass_all_checks() {
         let losses: Vec<_> =
             losses.map(|it| PlannedFault { fault, duration: 3_000_000_000, ..*it }).collect();
         scenario.faults.extend(losses);
-        failures.extend(run_scenario(scenario).err().map(|violation| (seed, violation)));
+        failures.extend(run_with_trace(scenario).err().map(|violation| (seed, violation)));
     }
     assert_eq!(failures, []);
 }

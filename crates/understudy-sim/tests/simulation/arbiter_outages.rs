@@ -1,10 +1,11 @@
-//! A match whose members both live is not sealed while the arbiter cannot store a claim.
+//! A match whose members all live plays on while the arbiter cannot store a claim.
 
 use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
-use understudy_sim::scenario::{Direction, Fault, Impairment, Remote, Stage};
+use understudy_sim::scenario::{Copies, Direction, Fault, Impairment, Remote, Stage};
+use understudy_sim::time::SECOND;
 
 use crate::plans::{PAIR_PARTITION, START, aim_fault, plan_fault};
-use crate::variants::{assert_freeze, assert_reconfigurations, run_faults, run_variants};
+use crate::variants::{assert_each, assert_failovers, assert_freeze, run_choices, run_faults};
 
 const OUTAGE_START: u64 = START + 1_000;
 
@@ -21,7 +22,8 @@ fn check_false_verdicts(outage: Fault, delay: u64) {
             ],
         );
         assert_freeze(&outcomes, 350);
-        assert_reconfigurations(&outcomes, 0);
+        // A claim that was sent during the outage is stored after it.
+        assert_each(&outcomes, |it| it.takeover_count <= 1 && it.member_hosts.len() >= 2);
     }
 }
 
@@ -56,20 +58,28 @@ fn takeover_follows_once_the_arbiter_writes_again() {
         plan_fault(OUTAGE_START, Primary, Fault::ArbiterWriteOutage, 5_000),
         plan_fault(OUTAGE_START + 1_000, Primary, Fault::Crash, 0),
     ];
-    assert_reconfigurations(&run_faults(4, &faults), 1);
+    assert_failovers(&run_faults(4, &faults), 1);
 }
 
+/// The only survivor of two members must reach the arbiter itself, as P5 states.
 #[test]
-fn named_backup_takes_over_from_a_claimant_that_loses_the_arbiter_before_the_reply() {
+fn follower_takes_over_from_a_claimant_that_loses_the_arbiter_before_the_reply() {
     let partition = Fault::Network(Remote::Arbiter, Direction::Inbound, Impairment::PARTITION);
-    for target in [Primary, Backup] {
+    // The crash of one follower of four causes no claim that players wait for.
+    for (copies, target) in
+        [(Copies::Three, Primary), (Copies::Three, Backup), (Copies::Four, Primary)]
+    {
         let faults = [
             plan_fault(START, target, Fault::Crash, 0),
             aim_fault(Stage::ClaimSent, Seeder, partition, 10_000),
         ];
-        let outcomes = run_faults(5, &faults);
-        assert_freeze(&outcomes, 3_000);
-        assert_reconfigurations(&outcomes, 2);
-        assert_reconfigurations(&run_variants(5, &faults, |it| it.matches[0].player_count = 0), 2);
+        for player_count in [0, 2] {
+            let outcomes =
+                run_choices(&[copies], 5, &faults, |it| it.matches[0].player_count = player_count);
+            assert_freeze(&outcomes, 3_000);
+            assert_each(&outcomes, |it| {
+                it.takeover_count > 0 && it.list_changes()[0].stored_at < 3 * SECOND
+            });
+        }
     }
 }

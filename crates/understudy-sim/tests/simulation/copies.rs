@@ -3,34 +3,45 @@
 use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, MEBIBYTE, MatchPlan, Remote, Scenario, SpareMode,
+    Copies, Direction, Fault, Impairment, MEBIBYTE, MatchPlan, PlannedFault, Remote, Scenario,
+    Stage, Trigger,
 };
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::plan_fault;
-use crate::variants::{
-    SEED_COUNT, assert_each, assert_freeze, assert_reconfigurations, run_variants,
-};
+use crate::variants::{SEED_COUNT, assert_each, assert_freeze, run_variants};
+use crate::votes::{THREE_OR_FOUR_MEMBERS, run_layouts};
 
 const MEMORY_BYTES: u64 = 32 * MEBIBYTE;
 
 fn configure_slow_link(scenario: &mut Scenario) {
     scenario.cluster.link_bytes_per_second = 20 * MEBIBYTE;
     let plan = &mut scenario.matches[0];
-    (plan.memory_bytes, plan.spare_mode) = (MEMORY_BYTES, SpareMode::Replay);
+    (plan.memory_bytes, plan.copies) = (MEMORY_BYTES, Copies::Three);
 }
 
 #[test]
 fn copy_of_a_withdrawn_repair_is_continued_for_the_next_spare() {
+    // The repair begins before a copy for the next spare does.
+    let faults =
+        [plan_fault(5_000, Spare, Fault::Crash, 0), plan_fault(5_100, Backup, Fault::Pause, 1_400)];
+    let outcomes = run_variants(12, &faults, |scenario| {
+        configure_slow_link(scenario);
+        // The reports of players would make the follower take over when it returns.
+        scenario.matches[0].player_count = 0;
+    });
+    assert_each(&outcomes, |it| it.page_bytes.foreground > MEMORY_BYTES / 2);
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault <= MEMORY_BYTES + 2 * MEBIBYTE);
+}
+
+#[test]
+fn copy_of_a_withdrawn_repair_is_continued_while_players_report_the_freeze() {
     for target in [Backup, Primary] {
-        // The repair begins before a copy for the next spare does.
         let faults = [
             plan_fault(5_000, Spare, Fault::Crash, 0),
             plan_fault(5_100, target, Fault::Pause, 1_400),
         ];
         let outcomes = run_variants(12, &faults, configure_slow_link);
-        assert_reconfigurations(&outcomes, 0);
-        assert_each(&outcomes, |it| it.page_bytes.foreground > MEMORY_BYTES / 2);
         assert_each(&outcomes, |it| it.page_bytes.since_first_fault <= MEMORY_BYTES + 2 * MEBIBYTE);
     }
 }
@@ -56,7 +67,7 @@ const SETTLED_TIME: u64 = 7_010;
 
 fn configure_second_spare(scenario: &mut Scenario) {
     configure_slow_link(scenario);
-    scenario.matches[0].spare_mode = SpareMode::Auto;
+    scenario.matches[0].copies = Copies::Four;
 }
 
 #[test]
@@ -101,15 +112,14 @@ fn pause_or_change_of_roles_needs_no_new_second_spare() {
             for (fault, duration) in
                 [(Fault::Pause, 250), (Fault::Migrate { destination: None }, 1_000)]
             {
-                let outcomes = run_variants(
-                    6,
-                    &[plan_fault(SETTLED_TIME, target, fault, duration)],
-                    |scenario| {
-                        configure_second_spare(scenario);
-                        scenario.cluster.rack_count = rack_count;
-                    },
-                );
-                assert_reconfigurations(&outcomes, (target != Spare).into());
+                // With a free host, a migration is a copy.
+                let host_count = if fault == Fault::Pause { 6 } else { 4 };
+                let faults = [plan_fault(SETTLED_TIME, target, fault, duration)];
+                let outcomes = run_variants(host_count, &faults, |scenario| {
+                    configure_second_spare(scenario);
+                    scenario.cluster.rack_count = rack_count.min(host_count);
+                });
+                assert_each(&outcomes, |it| it.takeover_count == u64::from(target == Primary));
                 assert_each(&outcomes, |it| it.page_bytes.since_first_fault <= MEBIBYTE);
             }
         }
@@ -136,13 +146,13 @@ fn repair_passes_over_followers_that_all_drop_long_messages() {
     }
     let outcomes = run_variants(6, &faults, |scenario| {
         let plan = &mut scenario.matches[0];
-        (plan.spare_mode, plan.padding_bytes) = (SpareMode::Auto, 1_000);
+        (plan.copies, plan.padding_bytes) = (Copies::Four, 1_000);
     });
     assert_freeze(&outcomes, 3_000);
 }
 
 #[test]
-fn replaced_backup_without_the_arbiter_makes_no_copy_after_a_refusal_for_its_epoch() {
+fn replaced_backup_without_the_arbiter_makes_no_copy() {
     let arbiter_partition = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
     let faults = [
         plan_fault(2_000, Backup, arbiter_partition, 5_000),
@@ -155,39 +165,39 @@ fn replaced_backup_without_the_arbiter_makes_no_copy_after_a_refusal_for_its_epo
     ];
     let outcomes = run_variants(6, &faults, |scenario| {
         let plan = &mut scenario.matches[0];
-        (plan.spare_mode, plan.memory_bytes) = (SpareMode::Auto, 4 * MEBIBYTE);
+        (plan.copies, plan.memory_bytes) = (Copies::Four, 4 * MEBIBYTE);
     });
-    assert_reconfigurations(&outcomes, 1);
-    // Only the primary makes a copy, for its next second spare.
+    assert_each(&outcomes, |it| it.takeover_count == 0);
+    // Only the primary may make a copy, for its next fourth member.
     assert_each(&outcomes, |it| it.page_bytes.since_first_fault < 6 * MEBIBYTE);
 }
 
-/// Crashes the primary just after a tick of about 2 s, which the spares still run.
-fn assert_short_freeze_after_slow_tick(spare_mode: SpareMode) {
+/// Crashes the primary just after a tick of about 2 s, which the followers have run too.
+fn assert_short_freeze_after_slow_tick(copies: Copies) {
     for seed in 0..SEED_COUNT {
         let run_faults = |faults| {
             let mut scenario = Scenario::new(seed, 4, faults);
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.slow_tick) = (spare_mode, Some((30, 2_000 * MILLISECOND)));
+            (plan.copies, plan.slow_tick) = (copies, Some((30, 2_000 * MILLISECOND)));
             run_scenario(scenario).unwrap()
         };
         // The tick begins after about 1.1 s. The late fault only keeps the run going beyond its end.
         let undisturbed = run_faults(vec![plan_fault(5_000, Primary, Fault::StallTransfers, 0)]);
         let crash_time = 1_200 + undisturbed.longest_gap / MILLISECOND;
         let outcome = run_faults(vec![plan_fault(crash_time, Primary, Fault::Crash, 0)]);
-        let freeze = outcome.records[1].stored_at - crash_time * MILLISECOND;
+        let freeze = outcome.list_changes()[0].stored_at - crash_time * MILLISECOND;
         assert!(freeze < 500 * MILLISECOND, "seed {seed}: the freeze is {freeze} ns");
     }
 }
 
 #[test]
-fn snapshot_goes_beside_a_spare_that_runs_a_slow_tick() {
-    assert_short_freeze_after_slow_tick(SpareMode::Replay);
+fn takeover_among_three_members_is_quick_after_a_slow_tick() {
+    assert_short_freeze_after_slow_tick(Copies::Three);
 }
 
 #[test]
-fn snapshot_replaces_one_of_two_spares_that_run_a_slow_tick() {
-    assert_short_freeze_after_slow_tick(SpareMode::Auto);
+fn takeover_among_four_members_is_quick_after_a_slow_tick() {
+    assert_short_freeze_after_slow_tick(Copies::Four);
 }
 
 #[test]
@@ -196,7 +206,7 @@ fn large_match_keeps_both_spares_that_run_a_slow_tick() {
         let run_faults = |faults| {
             let mut scenario = Scenario::new(seed, 4, faults);
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.slow_tick) = (SpareMode::Auto, Some((90, 1_000 * MILLISECOND)));
+            (plan.copies, plan.slow_tick) = (Copies::Four, Some((90, 1_000 * MILLISECOND)));
             (plan.memory_bytes, plan.changing_bytes) = (MEMORY_BYTES, MEMORY_BYTES);
             run_scenario(scenario).unwrap()
         };
@@ -206,4 +216,19 @@ fn large_match_keeps_both_spares_that_run_a_slow_tick() {
         let outcome = run_faults(vec![plan_fault(crash_time, Primary, Fault::Crash, 0)]);
         assert_eq!(outcome.page_bytes.since_first_fault, 0, "seed {seed}");
     }
+}
+
+/// The race of seed 1137594. No step runs during a snapshot, so none is late.
+#[test]
+fn primary_that_starves_during_a_snapshot_hands_over() {
+    let not_before = SETTLED_TIME * MILLISECOND;
+    let trigger = Trigger::Stage { stage: Stage::SnapshotOrdered, not_before, delay: 0 };
+    let faults = [
+        plan_fault(SETTLED_TIME, Spare, Fault::KillProcess, 0),
+        PlannedFault { trigger, ..plan_fault(0, Primary, Fault::StarveProcess, 5_000) },
+    ];
+    let outcomes = run_layouts(&THREE_OR_FOUR_MEMBERS, &faults);
+    assert_each(&outcomes, |it| it.fault_count == 2);
+    // The hand-over takes 1.3 s. With three members, the former primary then stalls as the verifier for 1 s.
+    assert_freeze(&outcomes, 2_500);
 }

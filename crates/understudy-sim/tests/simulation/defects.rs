@@ -21,7 +21,7 @@ fn assert_detection(defect: Defect, faults: &[PlannedFault], expected: Property)
 
 #[test]
 fn detects_output_that_the_backup_does_not_hold() {
-    let faults = [plan_fault(START, Target::Backup, Fault::Drift, 0)];
+    let faults = [plan_fault(START, Target::Primary, Fault::Drift, 0)];
     assert_detection(Defect::ForgedAcknowledgement, &faults, Property::P1);
 }
 
@@ -89,7 +89,7 @@ fn detects_a_member_that_discards_itself() {
 
 #[test]
 fn detects_a_leaked_replica() {
-    let faults = [plan_fault(START, Target::Primary, Fault::Pause, 1_000)];
+    let faults = [plan_fault(START, Target::Backup, Fault::Migrate { destination: None }, 1_000)];
     assert_detection(Defect::RetainedReplica, &faults, Property::NoLeak);
 }
 
@@ -125,9 +125,26 @@ fn detects_a_close_reason_that_was_not_logged() {
 }
 
 #[test]
+fn detects_damaged_memory_that_replaces_intact_memory() {
+    let faults = [plan_fault(START, Target::Primary, Fault::DamageMemory, 0)];
+    assert_detection(Defect::SpreadDamage, &faults, Property::MajorityWins);
+}
+
+#[test]
+fn detects_members_that_share_a_rack_needlessly() {
+    for seed in 0..10 {
+        let mut scenario = Scenario::new(seed, 6, Vec::new());
+        scenario.cluster.rack_count = 3;
+        run_scenario(scenario.clone()).unwrap();
+        let scenario = Scenario { defect: Some(Defect::HiddenRack), ..scenario };
+        assert_eq!(run_scenario(scenario).unwrap_err().property, Property::Placement);
+    }
+}
+
+#[test]
 fn detects_a_migration_to_damaged_memory() {
     let faults = [
-        plan_fault(START, Target::Backup, Fault::DamageMemory, 0),
+        plan_fault(START, Target::Member(1), Fault::DamageMemory, 0),
         plan_fault(START + 1, Target::Primary, Fault::Migrate { destination: None }, 2_000),
     ];
     assert_detection(Defect::IncompleteMemoryDigest, &faults, Property::VerifiedMigration);

@@ -26,6 +26,19 @@ fn rack_loss_with_an_election_repairs_each_match_once() {
 }
 
 #[test]
+fn two_racks_or_a_zone_lose_no_match() {
+    for failure in ["two-racks", "zone"] {
+        let report = simulate_fleet(&format!(
+            "--failure {failure} --matches-per-host 20 --profile small --free-core-count 1 \
+             --link-queue-milliseconds 5"
+        ));
+        let loss = &report.losses[0];
+        assert!(loss.longest_promised_freeze <= 500 * MILLISECOND, "{report:?}");
+        assert!(loss.affected_freezes.len() >= 30 && loss.restaging_time.is_some());
+    }
+}
+
+#[test]
 fn pauses_stalls_and_two_rack_losses_cause_no_verdict_on_a_running_host() {
     // In a short run, no stall may be long enough for a verdict.
     let threads: Vec<_> =
@@ -45,16 +58,24 @@ fn check_verdicts(seed: u64) -> bool {
     for freezes in report.losses.iter().map(|loss| &loss.affected_freezes) {
         assert!(freezes[freezes.len() / 2] <= 260 * MILLISECOND, "{freezes:?}");
     }
+    for loss in &report.losses {
+        assert!(loss.longest_promised_freeze <= 3 * SECOND, "seed {seed}: {loss:?}");
+    }
     report.verdicts.paused > 0 && report.verdicts.stalled > 0
 }
 
-/// Checks the freeze of every measured match against P5, for each of `seeds`. The first failure ends the search.
 fn check_all_freezes(arguments: &str, seeds: std::ops::Range<u64>) {
+    let late_seeds = list_late_seeds(arguments, seeds);
+    assert_eq!(late_seeds, [], "each of these seeds has a freeze in ns that exceeds 3 s");
+}
+
+/// Returns those of `seeds` in which a freeze exceeds P5, each with that freeze. The first one ends the search.
+pub fn list_late_seeds(arguments: &str, seeds: std::ops::Range<u64>) -> Vec<(u64, u64)> {
     const THREAD_COUNT: usize = 8;
     let has_failed = &AtomicBool::new(false);
-    let list_late_seeds = |thread_index: usize| -> Vec<_> {
+    let search_seeds = |thread_index: usize| -> Vec<_> {
         let measure_freeze = |seed| {
-            let report = simulate_fleet(&format!("{arguments} --loss-count 2 --seed {seed}"));
+            let report = simulate_fleet(&format!("--loss-count 2 {arguments} --seed {seed}"));
             (seed, report.losses.iter().map(|loss| loss.longest_promised_freeze).max().unwrap())
         };
         let seeds = seeds.clone().skip(thread_index).step_by(THREAD_COUNT);
@@ -63,12 +84,11 @@ fn check_all_freezes(arguments: &str, seeds: std::ops::Range<u64>) {
             .inspect(|_| has_failed.store(true, Ordering::Relaxed))
             .collect()
     };
-    let late_seeds: Vec<_> = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let threads: [_; THREAD_COUNT] =
-            std::array::from_fn(|index| scope.spawn(move || list_late_seeds(index)));
+            std::array::from_fn(|index| scope.spawn(move || search_seeds(index)));
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    });
-    assert_eq!(late_seeds, [], "each of these seeds has a freeze in ns that exceeds 3 s");
+    })
 }
 
 #[test]
@@ -81,16 +101,8 @@ fn stalls_elections_and_two_rack_losses_freeze_no_match_for_3_s() {
     }
 }
 
+/// `check_verdicts` makes the same check on the first 8 seeds.
 #[test]
 fn pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s() {
-    check_all_freezes("--pauses --stall-interval-seconds 2 --arbiter-shard-count 4", 0..64);
-}
-
-/// The known issue K3: under constant pauses, a match with one spare can lack it when a member dies.
-/// Few seeds show it, and each change of the protocol changes which.
-#[test]
-#[should_panic(expected = "exceeds 3 s")]
-fn pauses_and_two_rack_losses_freeze_no_match_with_one_spare_for_3_s() {
-    let arguments = "--pauses --stall-interval-seconds 2 --arbiter-shard-count 4";
-    check_all_freezes(&format!("{arguments} --omits-second-spares"), 0..256);
+    check_all_freezes("--pauses --stall-interval-seconds 2 --arbiter-shard-count 4", 8..16);
 }

@@ -6,7 +6,9 @@ use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remot
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
-use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
+use crate::variants::{
+    assert_each, assert_failovers, assert_freeze, count_failovers, run_variants,
+};
 
 #[track_caller]
 fn run_with_gateway(faults: &[PlannedFault], expected_gateway_count: usize) -> Vec<Outcome> {
@@ -20,7 +22,10 @@ fn gateway_keeps_its_session_through_failovers_and_migrations() {
     for target in [Primary, Backup] {
         for fault in [Fault::Crash, Fault::Pause, ISOLATION, Fault::Migrate { destination: None }] {
             let outcomes = run_with_gateway(&[plan_fault(START, target, fault, 2_000)], 1);
-            assert_reconfigurations(&outcomes, 1);
+            // A silent follower of four may return before it is removed.
+            assert_each(&outcomes, |it| {
+                (u64::from(target == Primary)..=1).contains(&count_failovers(it))
+            });
             assert_freeze(&outcomes, 150);
         }
     }
@@ -29,7 +34,7 @@ fn gateway_keeps_its_session_through_failovers_and_migrations() {
 #[test]
 fn gateway_keeps_its_session_through_a_pause_of_less_than_4_s() {
     let outcomes = run_with_gateway(&[plan_fault(START, Primary, Fault::PauseGateway, 3_900)], 1);
-    assert_reconfigurations(&outcomes, 0);
+    assert_failovers(&outcomes, 0);
     assert_freeze(&outcomes, 50);
 }
 
@@ -49,7 +54,7 @@ fn paused_gateway_keeps_its_session_while_the_match_leaves_the_hosts_of_its_rout
 fn silent_gateway_is_replaced_and_players_do_not_notice() {
     for fault in [Fault::CrashGateway, Fault::PauseGateway] {
         let outcomes = run_with_gateway(&[plan_fault(START, Primary, fault, 8_000)], 2);
-        assert_reconfigurations(&outcomes, 0);
+        assert_failovers(&outcomes, 0);
         assert_freeze(&outcomes, 50);
     }
 }
@@ -75,7 +80,7 @@ fn backup_replaces_a_primary_that_is_partitioned_from_the_gateways() {
             let outcomes = run_variants(4, &faults, |scenario| {
                 (scenario.matches[0].has_gateway, scenario.matches[0].player_count) = (true, 0);
             });
-            assert_reconfigurations(&outcomes, expected_count);
+            assert_failovers(&outcomes, expected_count);
         }
     }
 }

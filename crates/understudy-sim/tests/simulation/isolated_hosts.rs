@@ -2,19 +2,21 @@
 
 use std::ops::RangeInclusive;
 
+use understudy_sim::Outcome;
 use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, PlannedFault, Remote, Scenario, SpareMode, Target,
+    Copies, Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Target,
 };
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{START, plan_fault};
 use crate::variants::{
-    assert_each, assert_freeze, assert_reconfigurations, run_faults, run_variants,
+    assert_each, assert_failovers, assert_freeze, count_failovers, run_choices, run_faults,
+    run_variants, run_with_copies,
 };
 
-fn plan_arbiter_partition(target: Target) -> PlannedFault {
+pub fn plan_arbiter_partition(target: Target) -> PlannedFault {
     let fault = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
     plan_fault(START, target, fault, 45_000)
 }
@@ -26,7 +28,7 @@ fn check_recovery(faults: &[PlannedFault], expected_counts: [RangeInclusive<u64>
     for (rack_count, expected_counts) in [1, 5].into_iter().zip(expected_counts) {
         let outcomes = run_variants(5, faults, |it| it.cluster.rack_count = rack_count);
         assert_freeze(&outcomes, 1_000);
-        assert_each(&outcomes, |it| expected_counts.contains(&it.reconfiguration_count));
+        assert_each(&outcomes, |it| expected_counts.contains(&count_failovers(it)));
     }
 }
 
@@ -55,14 +57,15 @@ fn match_with_an_isolated_spare_survives_consecutive_crashes() {
         plan_fault(25_000, Primary, Fault::Crash, 0),
         plan_fault(35_000, Primary, Fault::Crash, 0),
     ];
-    check_recovery(&faults, [2..=4, 2..=2]);
+    // A spare that is a member leaves its isolated host by a further change.
+    check_recovery(&faults, [2..=4, 2..=3]);
 }
 
 #[test]
 fn isolated_backup_stays_if_there_is_no_other_host() {
     let outcomes = run_faults(2, &[plan_arbiter_partition(Backup)]);
     assert_freeze(&outcomes, 100);
-    assert_reconfigurations(&outcomes, 0);
+    assert_failovers(&outcomes, 0);
 }
 
 #[test]
@@ -88,37 +91,39 @@ fn replaced_isolated_primary_does_not_block_a_repair_on_three_hosts() {
 }
 
 #[test]
-fn isolated_primary_stays_if_no_member_can_claim_or_there_is_no_other_host() {
+fn isolated_primary_plays_on_if_no_member_can_claim_or_there_is_no_other_host() {
     let faults = [Primary, Backup].map(plan_arbiter_partition);
-    for outcomes in [run_faults(2, &faults[..1]), run_faults(5, &faults)] {
-        assert_freeze(&outcomes, 100);
-        // The member whose host reconnects first may still replace the other.
-        assert_each(&outcomes, |outcome| {
-            outcome.records[1..].iter().all(|it| it.stored_at > 45_000 * MILLISECOND)
-        });
-    }
+    let outcomes = run_faults(2, &faults[..1]);
+    assert_freeze(&outcomes, 100);
+    assert_each(&outcomes, |it| it.reconfiguration_count <= 1 && it.member_hosts.len() == 2);
+    let outcomes = run_with_copies(Copies::Pages, 5, &faults);
+    assert_freeze(&outcomes, 100);
+    // The member whose host reconnects first may still replace the other.
+    assert_each(&outcomes, |outcome| {
+        outcome.records[1..].iter().all(|it| it.stored_at > 45_000 * MILLISECOND)
+    });
 }
 
 #[test]
 fn long_outage_of_the_arbiter_isolates_no_host() {
     let outcomes = run_faults(4, &[plan_fault(12_000, Primary, Fault::ArbiterOutage, 20_000)]);
     assert_freeze(&outcomes, 100);
-    assert_reconfigurations(&outcomes, 0);
+    assert_failovers(&outcomes, 0);
 }
 
-/// A known failure; see `journal/bugs/ZO9-backups-on-a-host-without-etcd.md`.
-#[test]
-#[should_panic(expected = "the takeover has named the isolated spare")]
-fn match_survives_two_crashes_before_the_isolation_of_its_spare_is_detected() {
+/// Crashes two primaries before the isolation of the spare is detected.
+pub fn run_early_crashes(choices: &[Copies]) -> Vec<Outcome> {
     let faults = [
         plan_arbiter_partition(Spare),
         plan_fault(2_500, Primary, Fault::Crash, 0),
         plan_fault(5_000, Primary, Fault::Crash, 0),
     ];
-    assert!(
-        run_faults(5, &faults).iter().all(|outcome| outcome.longest_gap < 3_000 * MILLISECOND),
-        "the takeover has named the isolated spare"
-    );
+    run_choices(choices, 5, &faults, |_| {})
+}
+
+#[test]
+fn match_survives_two_crashes_before_the_isolation_of_its_spare_is_detected() {
+    assert_freeze(&run_early_crashes(&[Copies::Three, Copies::Four]), 3_000);
 }
 
 /// The rebalancer names the destination of each move, as a command can.
@@ -141,23 +146,15 @@ fn isolated_primary_hands_over_to_a_backup_that_asks_to_leave() {
         plan_arbiter_partition(Primary),
         plan_fault(2_000, Backup, Fault::Migrate { destination: None }, 30_000),
     ];
-    check_recovery(&faults, [2..=2, 2..=2]);
-}
-
-/// A known failure; see `journal/bugs/ZO9-backups-on-a-host-without-etcd.md`.
-#[test]
-#[should_panic(expected = "the primary stays until its backup reaches the arbiter")]
-fn primary_can_leave_while_the_only_other_rack_is_isolated() {
-    let faults = [
-        plan_arbiter_partition(Backup),
-        plan_fault(15_000, Primary, Fault::Migrate { destination: None }, 20_000),
-    ];
-    for outcome in run_variants(3, &faults, |it| it.cluster.rack_count = 2) {
-        let first_host = outcome.records[0].member_hosts[0];
-        assert!(
-            outcome.records.iter().any(|it| !it.member_hosts.contains(&first_host)),
-            "the primary stays until its backup reaches the arbiter"
-        );
+    // A third member takes over instead. With six hosts, even four members can replace both.
+    for rack_count in [1, 6] {
+        let outcomes = run_variants(6, &faults, |it| it.cluster.rack_count = rack_count);
+        assert_freeze(&outcomes, 1_000);
+        assert_each(&outcomes, |it| count_failovers(it) <= 3);
+        assert_each(&outcomes, |it| {
+            let last_hosts = &it.list_changes().last().expect("the members change").member_hosts;
+            it.get_initial_record().member_hosts[..2].iter().all(|host| !last_hosts.contains(host))
+        });
     }
 }
 
@@ -167,7 +164,7 @@ fn isolated_spare_is_not_copied_to_another_isolated_host() {
         let run_plan = |faults| {
             let mut scenario = Scenario::new(seed, 5, faults);
             scenario.cluster.rack_count = 5;
-            scenario.matches[0].spare_mode = SpareMode::Replay;
+            scenario.matches[0].copies = Copies::Three;
             run_scenario(scenario).unwrap()
         };
         let baseline = run_plan(Vec::new());

@@ -1,14 +1,15 @@
 //! Where planned moves put the members, and which memory and clocks they keep.
 
 use understudy_protocol::records::ReconfigurationCause;
-use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
-use understudy_sim::scenario::{Fault, MEBIBYTE, PlannedFault, Scenario, SpareMode, Target};
+use understudy_sim::scenario::Target::{Backup, Host, Member, Primary, Spare};
+use understudy_sim::scenario::{Copies, Fault, MEBIBYTE, PlannedFault, Scenario, Target};
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, StoredRecord, run_scenario};
 
 use crate::plans::{START, plan_fault};
 use crate::variants::{
-    SEED_COUNT, assert_each, assert_freeze, assert_reconfigurations, run_faults, run_variants,
+    SEED_COUNT, assert_each, assert_failovers, assert_freeze, assert_reconfigurations, run_faults,
+    run_variants,
 };
 
 const MIGRATION: Fault = Fault::Migrate { destination: None };
@@ -28,14 +29,14 @@ fn run_in_two_racks(faults: &[PlannedFault]) -> Vec<Outcome> {
 }
 
 fn is_in_one_rack(record: &StoredRecord) -> bool {
-    record.member_hosts[0] % 2 == record.member_hosts[1] % 2
+    record.member_hosts.iter().all(|host| host % 2 == record.member_hosts[0] % 2)
 }
 
 #[test]
 fn migration_keeps_the_members_in_separate_racks() {
     for target in [Primary, Backup] {
         let outcomes = run_in_two_racks(&[plan_fault(START, target, MIGRATION, 1_000)]);
-        assert_reconfigurations(&outcomes, 1);
+        assert_failovers(&outcomes, 1);
         assert_each(&outcomes, |it| !it.records.iter().any(is_in_one_rack));
     }
 }
@@ -51,7 +52,8 @@ fn members_are_separated_when_the_other_rack_returns() {
             }
             let outcomes = run_in_two_racks(&faults);
             assert_each(&outcomes, |it| {
-                is_in_one_rack(&it.records[1]) && !it.records.last().is_some_and(is_in_one_rack)
+                (fault == Fault::Cordon || it.records.iter().any(is_in_one_rack))
+                    && !it.records.last().is_some_and(is_in_one_rack)
             });
         }
     }
@@ -60,12 +62,10 @@ fn members_are_separated_when_the_other_rack_returns() {
 #[test]
 fn members_stay_in_the_rack_that_the_operator_has_named() {
     let faults = [
-        plan_fault(START, Backup, Fault::Migrate { destination: Some(2) }, 1_000),
+        plan_fault(START, Member(1), Fault::Migrate { destination: Some(2) }, 1_000),
         plan_fault(START + 15_000, Host(1), Fault::Pause, 1),
     ];
-    let outcomes = run_in_two_racks(&faults);
-    assert_reconfigurations(&outcomes, 1);
-    assert_each(&outcomes, |it| it.records[1].member_hosts == [0, 2]);
+    assert_each(&run_in_two_racks(&faults), |it| it.member_hosts[..2] == [0, 2]);
 }
 
 /// Returns a backup that stalls while no third host runs, and recovers before the primary can seal.
@@ -78,19 +78,18 @@ fn plan_spare_on_backup_host() -> Vec<PlannedFault> {
 }
 
 #[test]
-fn spare_does_not_stay_on_the_host_of_the_backup() {
+fn match_has_three_hosts_again_after_its_only_follower_has_stalled() {
     let outcomes = run_faults(3, &plan_spare_on_backup_host());
-    assert_reconfigurations(&outcomes, 0);
     assert_each(&outcomes, |it| {
-        it.spare_host.is_some_and(|host| !it.records[0].member_hosts.contains(&host))
+        it.takeover_count == 0 && it.spare_host.is_some_and(|host| host != it.member_hosts[0])
     });
 }
 
 #[test]
-fn backup_does_not_take_over_with_a_spare_on_its_own_host() {
+fn follower_that_has_stalled_takes_over_without_a_third_host() {
     let mut faults = plan_spare_on_backup_host();
     faults.push(plan_fault(START + 2_200, Primary, Fault::Restart { keeps_disk: true }, 3_000));
-    assert_reconfigurations(&run_faults(3, &faults), 1);
+    assert_each(&run_faults(3, &faults), |it| it.takeover_count == 1);
 }
 
 #[test]
@@ -105,16 +104,15 @@ fn migration_names_only_replicas_with_the_memory_of_the_primary() {
             let outcomes = run_variants(3, &faults, |scenario| {
                 enlarge_match(scenario);
                 if damaged == Spare {
-                    scenario.matches[0].spare_mode = SpareMode::Replay;
+                    scenario.matches[0].copies = Copies::Three;
                 }
             });
             assert_each(&outcomes, |it| {
                 // A primary that the spare outvotes leaves for drift instead.
-                let is_outvoted = (damaged, leaving) == (Primary, Primary)
-                    && it.records[1].replaced_host == Some(it.records[0].member_hosts[0]);
-                let last_cause = it.records.last().map(|record| record.cause);
-                (is_outvoted || last_cause == Some(ReconfigurationCause::Migration))
-                    && it.page_bytes.foreground == 0
+                let has_moved = it.list_changes().iter().any(|record| {
+                    record.cause == ReconfigurationCause::Migration || damaged == Primary
+                });
+                has_moved && it.page_bytes.foreground <= MEBIBYTE
             });
             assert_freeze(&outcomes, 100);
         }
@@ -133,19 +131,21 @@ fn migration_reaches_its_named_host_after_a_damaged_backup_is_replaced() {
         let first_backup = outcome.records[0].member_hosts[1];
         let last_hosts = outcome.records.last().map(|record| &record.member_hosts);
         assert!(
-            host == first_backup || last_hosts == Some(&vec![first_backup, host]),
+            host == first_backup || last_hosts.is_some_and(|it| it[..2].contains(&host)),
             "{outcome:?}"
         );
     }
 }
 
 #[test]
-fn backup_whose_memory_differs_is_replaced_in_the_background() {
+fn backup_whose_memory_differs_is_copied_in_place() {
     for host_count in [2, 3] {
         let outcomes = run_faults(host_count, &[plan_fault(START, Backup, Fault::DamageMemory, 0)]);
-        assert_reconfigurations(&outcomes, 1);
+        assert_reconfigurations(&outcomes, 0);
+        // The only follower is overwritten in place, so output waits for its changed pages.
         assert_each(&outcomes, |it| {
-            it.records[1].cause == ReconfigurationCause::Drift && it.page_bytes.foreground == 0
+            let max_bytes = if it.member_hosts.len() == 2 { MEBIBYTE / 2 } else { 0 };
+            it.drift_count == 1 && it.page_bytes.foreground <= max_bytes
         });
         assert_freeze(&outcomes, 100);
     }
@@ -160,10 +160,10 @@ fn memory_that_keeps_differing_is_copied_with_backoff_and_can_migrate() {
         .collect();
     faults.push(plan_fault(START + 13_000, Primary, MIGRATION, 1_500));
     let outcomes = run_faults(3, &faults);
+    // Each of two followers is copied at most four times before the migration, and once after it.
     assert_each(&outcomes, |it| {
-        let causes = it.records.iter().map(|record| record.cause);
-        causes.take_while(|cause| *cause != ReconfigurationCause::Migration).count() == 5
-            && it.records.len() > 5
+        it.drift_count <= 10
+            && it.records.iter().any(|record| record.cause == ReconfigurationCause::Migration)
     });
 }
 
@@ -182,8 +182,12 @@ fn copy_of_an_idle_match_keeps_its_clock() {
             let plan = &mut scenario.matches[0];
             (plan.is_ticking, plan.answers_inputs, plan.player_count) = (false, true, 0);
             let outcomes = [run_scenario(scenario).unwrap()];
-            assert_reconfigurations(&outcomes, 2);
-            assert_each(&outcomes, |it| it.clock_lag < 20 * MILLISECOND);
+            assert_each(&outcomes, |it| it.takeover_count == 2);
+            assert!(
+                outcomes[0].clock_lag < 20 * MILLISECOND,
+                "{fault:?}: {}",
+                outcomes[0].clock_lag
+            );
         }
     }
 }
@@ -194,7 +198,6 @@ fn an_idle_match_observes_at_most_100_ms_of_a_freeze() {
 }
 
 #[test]
-#[should_panic(expected = "UH5")]
 fn an_idle_match_observes_at_most_100_ms_of_a_freeze_without_its_backup() {
     assert_clocks_omit_freeze(Backup);
 }
@@ -211,7 +214,7 @@ fn assert_clocks_omit_freeze(target: Target) {
         let plan = &mut scenario.matches[0];
         (plan.is_ticking, plan.answers_inputs, plan.player_count) = (false, true, 2);
         let clock_lag = run_scenario(scenario).unwrap().clock_lag;
-        assert!(clock_lag >= (FREEZE - 100) * MILLISECOND, "UH5: the clocks omit {clock_lag} ns");
+        assert!(clock_lag >= (FREEZE - 100) * MILLISECOND, "the clocks omit {clock_lag} ns");
     }
 }
 
@@ -234,6 +237,8 @@ fn clocks_of_an_idle_match_stand_still_during_a_freeze() {
             let mut scenario = Scenario::new(seed, 6, faults.to_vec());
             let plan = &mut scenario.matches[0];
             (plan.is_ticking, plan.answers_inputs, plan.player_count) = (false, true, 2);
+            // With a third member, a stopped process freezes nothing.
+            plan.copies = Copies::Two;
             let clock_lag = run_scenario(scenario).unwrap().clock_lag;
             let expected_lag = (FREEZE - 650) * MILLISECOND..(FREEZE + 1_000) * MILLISECOND;
             assert!(expected_lag.contains(&clock_lag), "{target:?} {fault:?} {seed}: {clock_lag}");

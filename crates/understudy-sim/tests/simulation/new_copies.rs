@@ -1,7 +1,7 @@
 //! Copies that are taken from a primary whose damage no digest has covered yet.
 
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
-use understudy_sim::scenario::{Fault, MEBIBYTE, SpareMode};
+use understudy_sim::scenario::{Copies, Fault, MEBIBYTE};
 
 use crate::plans::plan_fault;
 use crate::variants::{assert_each, run_variants};
@@ -19,7 +19,7 @@ fn damaged_primary_is_outvoted_before_a_later_failover_names_its_new_copy() {
             // Only one of the spares then keeps the members in separate racks.
             scenario.cluster.rack_count = 2;
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.memory_bytes) = (SpareMode::Auto, 128 * MEBIBYTE);
+            (plan.copies, plan.memory_bytes) = (Copies::Four, 128 * MEBIBYTE);
         });
         assert_each(&outcomes, |outcome| !outcome.is_primary_damaged);
     }
@@ -42,8 +42,10 @@ fn two_older_replicas_outvote_a_damaged_primary_and_the_copy_that_is_its_backup(
         let outcomes = run_variants(10, &faults, |scenario| {
             scenario.cluster.rack_count = rack_count;
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.memory_bytes) = (SpareMode::Auto, 64 * MEBIBYTE);
+            (plan.copies, plan.memory_bytes) = (Copies::Four, 64 * MEBIBYTE);
         });
-        assert_each(&outcomes, |it| it.records[1].member_hosts[1] >= 4 && !it.is_primary_damaged);
+        assert_each(&outcomes, |it| {
+            it.list_changes()[0].member_hosts[1] >= 4 && !it.is_primary_damaged
+        });
     }
 }

@@ -4,39 +4,41 @@ use understudy_protocol::records::ReconfigurationCause;
 use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, SpareMode,
+    Copies, Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario,
 };
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{self, PAIR_PARTITION, plan_fault};
-use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
+use crate::variants::{assert_each, assert_failovers, assert_freeze, run_choices};
 
 /// A time at which a match of 32 MiB has its spare.
 const START: u64 = 1_510;
 
+fn enlarge_match(scenario: &mut Scenario) {
+    let plan = &mut scenario.matches[0];
+    (plan.memory_bytes, plan.changing_bytes) = (32 * MEBIBYTE, 2 * MEBIBYTE);
+}
+
 #[track_caller]
-fn run_with_replay(faults: &[PlannedFault]) -> Vec<Outcome> {
-    run_variants(6, faults, |scenario| {
-        let plan = &mut scenario.matches[0];
-        (plan.memory_bytes, plan.changing_bytes) = (32 * MEBIBYTE, 2 * MEBIBYTE);
-        plan.spare_mode = SpareMode::Replay;
-    })
+fn run_with_three_members(faults: &[PlannedFault]) -> Vec<Outcome> {
+    run_choices(&[Copies::Three], 6, faults, enlarge_match)
 }
 
 #[test]
-fn pause_like_a_recent_one_causes_no_copy() {
+fn pause_of_one_of_four_members_causes_no_copy() {
     for target in [Primary, Backup, Spare] {
-        let first_pause = plan_fault(START, Spare, Fault::Pause, 2_000);
-        let second_pause = plan_fault(START + 3_000, target, Fault::Pause, 2_000);
-        let expected_bytes = run_with_replay(&[first_pause])[0].page_bytes.since_first_fault;
-        let outcomes = run_with_replay(&[first_pause, second_pause]);
-        assert_each(&outcomes, |it| it.page_bytes.since_first_fault == expected_bytes);
+        let faults = [
+            plan_fault(plans::SETTLED_TIME, Spare, Fault::Pause, 2_000),
+            plan_fault(plans::SETTLED_TIME + 3_000, target, Fault::Pause, 2_000),
+        ];
+        let outcomes = run_choices(&[Copies::Four], 6, &faults, enlarge_match);
+        assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 0);
     }
 }
 
 #[test]
 fn dead_host_gets_a_successor_soon_after_the_usual_pause() {
-    let outcomes = run_with_replay(&[
+    let outcomes = run_with_three_members(&[
         plan_fault(START, Spare, Fault::Pause, 2_000),
         plan_fault(START + 3_000, Primary, Fault::Crash, 0),
         plan_fault(START + 6_300, Primary, Fault::Crash, 0),
@@ -47,9 +49,13 @@ fn dead_host_gets_a_successor_soon_after_the_usual_pause() {
 
 #[test]
 fn primary_keeps_its_role_if_only_the_path_to_the_backup_fails() {
-    let outcomes = run_with_replay(&[plan_fault(START, Primary, PAIR_PARTITION, 250)]);
-    assert_reconfigurations(&outcomes, 1);
-    assert_each(&outcomes, |it| it.records[1].cause == ReconfigurationCause::BackupLost);
+    let outcomes = run_with_three_members(&[plan_fault(START, Primary, PAIR_PARTITION, 250)]);
+    assert_failovers(&outcomes, 1);
+    assert_each(&outcomes, |it| it.list_changes()[0].cause == ReconfigurationCause::BackupLost);
+    assert_freeze(&outcomes, 120);
+    let faults = [plan_fault(plans::SETTLED_TIME, Primary, PAIR_PARTITION, 250)];
+    let outcomes = run_choices(&[Copies::Four], 6, &faults, enlarge_match);
+    assert_failovers(&outcomes, 0);
     assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 0);
     assert_freeze(&outcomes, 120);
 }
@@ -59,23 +65,22 @@ fn queue_on_the_path_to_the_backup_holds_the_output_for_at_most_two_round_trips(
     for delay in [15, 20, 25, 30] {
         let queue = Impairment { delay: delay * MILLISECOND, ..Impairment::default() };
         let fault = Fault::Network(Remote::Host(Backup), Direction::Both, queue);
-        let outcomes = run_with_replay(&[plan_fault(START, Primary, fault, 1_000)]);
-        assert_reconfigurations(&outcomes, 0);
+        let outcomes = run_with_three_members(&[plan_fault(START, Primary, fault, 1_000)]);
+        assert_failovers(&outcomes, 0);
         // A tick, a round trip, and at most one more for a lease that is long enough.
         assert_freeze(&outcomes, 34 + 4 * delay);
     }
 }
 
 #[test]
-fn paused_primary_that_has_run_inputs_since_its_tick_becomes_the_spare_without_a_copy() {
+fn paused_primary_that_has_run_inputs_since_its_tick_follows_again_without_a_copy() {
     for time in (plans::START..plans::START + 33).step_by(8) {
         let faults = [plan_fault(time, Primary, Fault::Pause, 250)];
-        let outcomes = run_variants(6, &faults, |scenario| {
+        let outcomes = run_choices(&[Copies::Four], 6, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
-            (plan.wakes_on_input, plan.player_count, plan.spare_mode) =
-                (true, 8, SpareMode::Replay);
+            (plan.wakes_on_input, plan.player_count) = (true, 8);
         });
-        assert_reconfigurations(&outcomes, 1);
+        assert_failovers(&outcomes, 1);
         assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 0);
     }
 }

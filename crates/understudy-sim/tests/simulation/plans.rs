@@ -1,15 +1,19 @@
 //! Short forms for the faults of a scenario. Times are milliseconds.
 
+use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 use understudy_sim::scenario::{
     Direction, Fault, Impairment, PlannedFault, Remote, Stage, Target, Trigger,
 };
 use understudy_sim::time::MILLISECOND;
 
-/// The time of the first fault, at which the match is staged and its players have joined.
+/// The time of the first fault, at which the match has three members and its players have joined.
 pub const START: u64 = 500;
 
-/// A time at which the match has both spares.
+/// A time at which the match has four members.
 pub const SETTLED_TIME: u64 = 2_010;
+
+/// The failure timeout of the scenarios.
+pub const FAILURE_TIMEOUT: u64 = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64;
 
 pub const ISOLATION: Fault = Fault::Network(Remote::All, Direction::Both, Impairment::PARTITION);
 

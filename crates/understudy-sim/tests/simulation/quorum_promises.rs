@@ -1,13 +1,13 @@
-//! The checks of `Promises::Quorum`. A primary with one backup breaks these promises, although it lists
-//! four members, so its violations show that the checks work.
+//! P6, and the promise that the fault of one follower delays no tick, each with a defect that its check finds.
 
-use understudy_sim::scenario::Target::{Member, Primary};
+use understudy_protocol::replication::TakeoverCause;
+use understudy_sim::scenario::Target::{Backup, Host, Member, Primary};
 use understudy_sim::scenario::{
-    Defect, Direction, FailureDomain, Fault, Impairment, PlannedFault, Promises, Remote, Scenario,
-    SpareMode, Stall,
+    Copies, Defect, Direction, FailureDomain, Fault, Impairment, MatchPlan, PlannedFault, Remote,
+    Scenario, Stall,
 };
 use understudy_sim::time::MILLISECOND;
-use understudy_sim::{Profile, Property, run_scenario, run_seeds};
+use understudy_sim::{Property, run_scenario};
 
 use crate::plans::{SETTLED_TIME, plan_fault};
 use crate::variants::SEED_COUNT;
@@ -21,7 +21,7 @@ fn find_violations(
 ) -> Vec<Option<Property>> {
     let run_seed = |seed| {
         let mut scenario = Scenario::new(seed, 9, faults.to_vec());
-        (scenario.promises, scenario.matches[0].spare_mode) = (Promises::Quorum, SpareMode::Auto);
+        scenario.matches[0].copies = Copies::Four;
         configure(&mut scenario);
         let result = run_scenario(scenario);
         result.iter().for_each(|outcome| assert_eq!(outcome.fault_count, faults.len() as u64));
@@ -47,45 +47,89 @@ fn create_packet_loss(loss: f64) -> Fault {
     Fault::Network(Remote::All, Direction::Both, Impairment { loss, ..Impairment::default() })
 }
 
+fn plant_defect(defect: Defect) -> impl Fn(&mut Scenario) {
+    move |scenario| scenario.defect = Some(defect)
+}
+
 #[test]
-fn detects_a_match_that_is_lost_with_two_of_its_members() {
-    for spare_mode in [SpareMode::Auto, SpareMode::Replay] {
-        let configure = |scenario: &mut Scenario| scenario.matches[0].spare_mode = spare_mode;
-        assert_violation(&plan_crashes(&[0, 1]), configure, Some(Property::P6));
+fn match_survives_the_crash_of_any_two_members() {
+    for (copies, member_count) in [(Copies::Three, 3), (Copies::Four, 4)] {
+        for second_index in 1..member_count {
+            for first_index in 0..second_index {
+                let faults = plan_crashes(&[first_index, second_index]);
+                assert_violation(&faults, |scenario| scenario.matches[0].copies = copies, None);
+            }
+        }
     }
 }
 
 #[test]
-fn detects_a_match_that_is_lost_with_two_racks() {
+fn match_survives_the_crash_of_two_racks() {
     let crash = Fault::CrashDomain(FailureDomain::Rack);
     let faults = [0, 1].map(|index| plan_fault(SETTLED_TIME, Member(index), crash, 0));
-    assert_violation(&faults, |scenario| scenario.cluster.rack_count = 5, Some(Property::P6));
+    assert_violation(&faults, |scenario| scenario.cluster.rack_count = 5, None);
+    let configure = |scenario: &mut Scenario| {
+        (scenario.cluster.rack_count, scenario.defect) = (5, Some(Defect::DroppedSeal));
+    };
+    assert_violation(&faults, configure, Some(Property::P6));
+}
+
+#[test]
+fn detects_a_match_that_is_lost_with_two_of_its_members() {
+    let faults = [0, 1].map(|index| plan_fault(SETTLED_TIME, Member(index), Fault::KillProcess, 0));
+    assert_violation(&faults, |_| {}, None);
+    assert_violation(&faults, plant_defect(Defect::HiddenProcess), Some(Property::P6));
+}
+
+#[test]
+fn detects_output_whose_log_only_two_members_store() {
+    let faults = [plan_fault(SETTLED_TIME, Member(3), Fault::Crash, 0)];
+    assert_violation(&faults, |_| {}, None);
+    assert_violation(&faults, plant_defect(Defect::ForgedStorage), Some(Property::P6));
 }
 
 #[test]
 fn detects_a_late_resumption_after_two_crashes() {
-    let configure = |scenario: &mut Scenario| scenario.defect = Some(Defect::SlowArbiter);
-    assert_violation(&plan_crashes(&[0, 2]), configure, Some(Property::P6));
-    assert_violation(&plan_crashes(&[0]), configure, Some(Property::P5));
-}
-
-#[test]
-fn accepts_the_survival_of_two_crashes() {
-    for member_indexes in [[0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
-        assert_violation(&plan_crashes(&member_indexes), |_| {}, None);
-    }
+    assert_violation(&plan_crashes(&[0, 2]), plant_defect(Defect::SlowArbiter), Some(Property::P6));
+    assert_violation(&plan_crashes(&[0]), plant_defect(Defect::SlowArbiter), Some(Property::P5));
 }
 
 #[test]
 fn accepts_a_loss_that_p6_does_not_cover() {
     assert_violation(&plan_crashes(&[0, 1, 2]), |_| {}, None);
-    let use_pages = |scenario: &mut Scenario| scenario.matches[0].spare_mode = SpareMode::Pages;
-    assert_violation(&plan_crashes(&[0, 1]), use_pages, None);
-    assert_violation(&plan_crashes(&[0, 1]), |scenario| scenario.promises = Promises::Pair, None);
+    for copies in [Copies::Two, Copies::Pages] {
+        assert_violation(&plan_crashes(&[0, 1]), |it| it.matches[0].copies = copies, None);
+    }
+}
+
+/// The crashes follow the drift by each millisecond of a tick, so some precede the retraction of its digest entry.
+#[test]
+fn crash_of_a_drifted_primary_loses_the_match_only_together_with_its_verifier() {
+    for copies in [Copies::Three, Copies::Four] {
+        let run_faults = |faults| {
+            let mut scenario = Scenario::new(0, 9, faults);
+            scenario.matches[0].copies = copies;
+            run_scenario(scenario).unwrap()
+        };
+        let hosts =
+            run_faults(vec![plan_fault(SETTLED_TIME, Primary, Fault::Join, 0)]).member_hosts;
+        let count_losses = |follower_host: &usize| {
+            let is_lost = |delay: &u64| {
+                let crash = |host| plan_fault(SETTLED_TIME + delay, Host(host), Fault::Crash, 0);
+                let drift = plan_fault(SETTLED_TIME, Primary, Fault::Drift, 0);
+                run_faults(vec![drift, crash(hosts[0]), crash(*follower_host)]).is_lost
+            };
+            (0..45).filter(is_lost).count()
+        };
+        let mut loss_counts: Vec<_> = hosts[1..].iter().map(count_losses).collect();
+        println!("{loss_counts:?}");
+        loss_counts.retain(|count| *count > 0);
+        assert!(matches!(loss_counts[..], [1..=8]), "{copies:?}: {loss_counts:?}");
+    }
 }
 
 #[test]
-fn detects_a_late_tick_after_a_fault_of_the_backup_but_not_of_a_spare() {
+fn fault_of_any_follower_delays_no_tick() {
     let stalls = Impairment { stall: Some(STALL), ..Impairment::default() };
     for fault in [
         Fault::Pause,
@@ -94,42 +138,62 @@ fn detects_a_late_tick_after_a_fault_of_the_backup_but_not_of_a_spare() {
         Fault::Network(Remote::Hosts, Direction::Both, stalls),
         create_packet_loss(0.5),
     ] {
-        for (index, expected) in [(1, Some(Property::NoLateTick)), (2, None), (3, None)] {
+        for index in 1..4 {
             let faults = [plan_fault(SETTLED_TIME, Member(index), fault, 3_000)];
-            assert_violation(&faults, |it| it.cluster.player_latency = MILLISECOND, expected);
+            assert_violation(&faults, |it| it.cluster.player_latency = MILLISECOND, None);
         }
     }
 }
 
 #[test]
-fn lossy_survivor_does_not_suspend_p5() {
-    let faults = [
-        plan_fault(SETTLED_TIME - 1, Member(1), create_packet_loss(0.02), 10_000),
-        plan_fault(SETTLED_TIME, Primary, Fault::Crash, 0),
-    ];
-    for (promises, is_suspended) in [(Promises::Pair, true), (Promises::Quorum, false)] {
-        let scenario = Scenario::new(0, 4, faults.to_vec());
-        let scenario = Scenario { promises, defect: Some(Defect::SlowArbiter), ..scenario };
-        let violation = run_scenario(scenario).unwrap_err();
-        assert_eq!(violation.property, Property::P5);
-        assert_eq!(violation.time > (SETTLED_TIME + 10_000) * MILLISECOND, is_suspended);
+fn detects_a_late_tick_after_a_fault_of_a_follower() {
+    let faults = [plan_fault(SETTLED_TIME, Backup, Fault::Pause, 3_000)];
+    let configure = |scenario: &mut Scenario| {
+        (scenario.cluster.player_latency, scenario.defect) = (MILLISECOND, Some(Defect::SlowSpare));
+    };
+    assert_violation(&faults, configure, Some(Property::NoLateTick));
+}
+
+/// Returns the number of hand-overs by slow primaries for each seed, with `faults` on six hosts.
+fn count_hand_overs(faults: &[PlannedFault]) -> Vec<usize> {
+    let run_seed = |seed| {
+        let mut scenario = Scenario::new(seed, 6, faults.to_vec());
+        scenario.matches[0].copies = Copies::Four;
+        let causes = run_scenario(scenario).unwrap().takeover_causes;
+        println!("{causes:?}");
+        causes.iter().filter(|cause| **cause == TakeoverCause::PrimarySlow).count()
+    };
+    (0..SEED_COUNT).map(run_seed).collect()
+}
+
+#[test]
+fn primary_hands_over_only_if_its_own_link_is_very_lossy() {
+    let plan_loss = |target, loss, duration| {
+        plan_fault(SETTLED_TIME, target, create_packet_loss(loss), duration)
+    };
+    // Each path loses 28% if all hosts lose 15%.
+    for (faults, expected_count) in [
+        (vec![plan_loss(Primary, 0.3, 800)], 1),
+        (vec![plan_loss(Primary, 0.05, 5_000)], 0),
+        (vec![plan_loss(Backup, 0.3, 5_000)], 0),
+        ((0..6).map(|host| plan_loss(Host(host), 0.15, 20_000)).collect(), 0),
+    ] {
+        assert_eq!(count_hand_overs(&faults), [expected_count; SEED_COUNT as usize], "{faults:?}");
     }
 }
 
 #[test]
-fn scenarios_of_the_quorum_profile_keep_the_promises_of_a_pair() {
-    let campaign = run_seeds(0..500, 4, |seed| Scenario {
-        promises: Promises::Pair,
-        ..Profile::Quorum.generate_scenario(seed)
-    });
-    assert_eq!(campaign.failures, []);
-    assert!(campaign.fault_count > 2_000, "{campaign:?}");
-}
-
-#[test]
-fn quorum_profile_finds_lost_matches_and_late_ticks() {
-    let campaign = run_seeds(0..200, 4, |seed| Profile::Quorum.generate_scenario(seed));
-    for expected in [Property::P6, Property::NoLateTick] {
-        assert!(campaign.failures.iter().any(|(_, it)| it.property == expected), "{campaign:?}");
+fn lossy_survivor_does_not_suspend_p5() {
+    for (loss, is_suspended) in [(0.02, false), (0.31, true)] {
+        let faults = vec![
+            plan_fault(SETTLED_TIME - 1, Backup, create_packet_loss(loss), 10_000),
+            plan_fault(SETTLED_TIME, Primary, Fault::Crash, 0),
+        ];
+        let scenario =
+            Scenario { defect: Some(Defect::DroppedSeal), ..Scenario::new(0, 4, faults) };
+        let matches = vec![MatchPlan { copies: Copies::Four, ..MatchPlan::default() }];
+        let violation = run_scenario(Scenario { matches, ..scenario }).unwrap_err();
+        assert_eq!(violation.property, Property::P5);
+        assert_eq!(violation.time > (SETTLED_TIME + 10_000) * MILLISECOND, is_suspended);
     }
 }

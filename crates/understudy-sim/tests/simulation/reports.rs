@@ -1,11 +1,13 @@
 //! The freeze in the report of a reconfiguration.
 
-use understudy_sim::scenario::Target::{Backup, Primary};
+use understudy_protocol::replication::TakeoverCause;
+use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
 use understudy_sim::scenario::{Fault, Stage};
 use understudy_sim::time::MILLISECOND;
 
-use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
-use crate::variants::{assert_each, assert_reconfigurations, run_faults, run_variants};
+use crate::plans::{ISOLATION, SETTLED_TIME, START, aim_fault, plan_fault};
+use crate::variants::{assert_each, run_faults, run_variants};
+use crate::votes::{THREE_OR_FOUR_MEMBERS, run_layouts};
 
 #[test]
 fn reported_freeze_omits_the_idle_time_before_a_fault() {
@@ -14,7 +16,9 @@ fn reported_freeze_omits_the_idle_time_before_a_fault() {
             let outcomes = run_variants(4, &[plan_fault(12_000, target, fault, 1_000)], |it| {
                 (it.matches[0].is_ticking, it.matches[0].player_count) = (false, 0);
             });
-            assert_reconfigurations(&outcomes, 1);
+            // A failed process of a follower is replaced without a change of the record.
+            let min_count = if (target, fault) == (Backup, Fault::KillProcess) { 1 } else { 2 };
+            assert_each(&outcomes, |it| it.report_count >= min_count);
             assert_each(&outcomes, |it| it.longest_reported_freeze < 500 * MILLISECOND);
         }
     }
@@ -33,23 +37,29 @@ fn reported_freeze_of_a_ticking_match_is_within_100_ms_of_the_gap_of_its_players
 }
 
 #[test]
-fn epoch_that_ends_before_output_resumes_is_reported() {
-    let faults = [
-        plan_fault(START, Primary, Fault::Crash, 0),
-        aim_fault(Stage::ClaimStored, Backup, Fault::KillProcess, 0),
-    ];
-    let outcomes = run_variants(5, &faults, |_| {});
-    assert_each(&outcomes, |it| (it.records.len(), it.report_count) == (3, 3));
+fn takeover_reports_its_trigger() {
+    for (fault, expected_cause) in [
+        (Fault::Crash, TakeoverCause::HostFailed),
+        (Fault::KillProcess, TakeoverCause::ProcessUnusable),
+        (Fault::Migrate { destination: None }, TakeoverCause::Departure),
+    ] {
+        let outcomes = run_faults(5, &[plan_fault(SETTLED_TIME, Primary, fault, 3_000)]);
+        assert_each(&outcomes, |it| it.takeover_causes == [expected_cause]);
+    }
 }
 
 #[test]
 fn epoch_whose_primary_is_replaced_before_output_resumes_is_reported() {
-    for stage in [Stage::ClaimSent, Stage::ClaimStored] {
+    for (stage, fault) in [
+        (Stage::ClaimStored, Fault::KillProcess),
+        (Stage::ClaimStored, ISOLATION),
+        (Stage::Sealed, ISOLATION),
+    ] {
         let faults = [
-            plan_fault(START, Backup, Fault::KillProcess, 0),
-            aim_fault(stage, Primary, ISOLATION, 3_000),
+            plan_fault(SETTLED_TIME, Primary, Fault::Crash, 0),
+            aim_fault(stage, Seeder, fault, 3_000),
         ];
-        let outcomes = run_faults(5, &faults);
-        assert_each(&outcomes, |it| it.history_entry_count == it.records.len());
+        let outcomes = run_layouts(&THREE_OR_FOUR_MEMBERS, &faults);
+        assert_each(&outcomes, |it| it.history_entry_count as u64 == 1 + it.takeover_count);
     }
 }

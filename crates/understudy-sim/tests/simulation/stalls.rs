@@ -1,20 +1,21 @@
 //! Followers that are slow, behind or stuck, and what a match waits for.
 
+use understudy_protocol::records::ReconfigurationCause;
 use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Candidate, Host, Primary, Seeder, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareMode, Stage,
+    Copies, Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, Stage, Stall,
     Trigger,
 };
 use understudy_sim::time::{MILLISECOND, SECOND};
 
 use crate::plans::{START, plan_fault};
-use crate::variants::{assert_freeze, assert_reconfigurations, run_faults, run_variants};
+use crate::variants::{assert_each, assert_failovers, assert_freeze, run_faults, run_variants};
 
 /// Makes the match use 70% of a core, and so catch up slowly.
 fn configure_busy_match(scenario: &mut Scenario) {
     let plan = &mut scenario.matches[0];
-    (plan.step_duration, plan.spare_mode) = (23 * MILLISECOND, SpareMode::Replay);
+    (plan.step_duration, plan.copies) = (23 * MILLISECOND, Copies::Three);
 }
 
 #[test]
@@ -53,7 +54,10 @@ fn migration_seals_only_when_its_spare_is_close() {
             plan_fault(START + 4_100, target, Fault::Migrate { destination: None }, 25_000),
         ];
         let outcomes = run_variants(3, &faults, configure_busy_match);
-        assert_reconfigurations(&outcomes, 1);
+        // The paused spare of three members is removed first.
+        assert_each(&outcomes, |it| {
+            it.list_changes().last().unwrap().cause == ReconfigurationCause::Migration
+        });
         assert_freeze(&outcomes, 250);
     }
 }
@@ -64,7 +68,7 @@ fn long_tick_after_short_steps_replaces_no_backup() {
         let plan = &mut scenario.matches[0];
         (plan.wakes_on_input, plan.slow_tick) = (true, Some((20, 700 * MILLISECOND)));
     });
-    assert_reconfigurations(&outcomes, 0);
+    assert_failovers(&outcomes, 0);
 }
 
 /// The primary hangs within a step while no member can claim, and its backup hangs from the same time on.
@@ -142,9 +146,9 @@ fn long_step_of_the_primary_does_not_prolong_the_wait_for_a_blocked_backup() {
     let outcomes = run_variants(4, &faults, |scenario| {
         scenario.matches[0].slow_tick = Some((20, 5 * SECOND));
         // A replaying spare would have to run that tick too.
-        scenario.matches[0].spare_mode = SpareMode::Pages;
+        scenario.matches[0].copies = Copies::Pages;
     });
-    assert_reconfigurations(&outcomes, 1);
+    assert_failovers(&outcomes, 1);
     // The tick takes up to 6 s.
     assert_freeze(&outcomes, 7_500);
 }
@@ -160,7 +164,7 @@ fn fetch_from_a_paused_primary_does_not_hide_the_failure_of_the_next_fetch() {
         ];
         let outcomes = run_variants(4, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.ticks_per_file) = (SpareMode::Replay, Some(1));
+            (plan.copies, plan.ticks_per_file) = (Copies::Three, Some(1));
         });
         assert_freeze(&outcomes, 1_500);
     }
@@ -174,21 +178,20 @@ fn failover_does_not_wait_for_the_backoff_of_a_link() {
             plan_fault(START - 1, Spare, Fault::StallTransfers, duration),
             plan_fault(START, Primary, Fault::Crash, 0),
         ];
-        let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Pages);
+        let outcomes = run_variants(3, &faults, |it| it.matches[0].copies = Copies::Pages);
         assert_freeze(&outcomes, duration + 1_500);
     }
 }
 
-/// The open K7. The backup starts the tick with the primary, and spins from 1 s into it.
+/// The backup starts the tick with the primary, and spins from 1 s into it.
 #[test]
-#[should_panic(expected = "the freeze is")]
 fn long_step_of_the_primary_does_not_prolong_the_wait_for_a_spinning_backup() {
     let faults = [plan_fault(START + 1_000, Backup, Fault::SpinProcess, 20_000)];
     let outcomes = run_variants(4, &faults, |scenario| {
         scenario.matches[0].slow_tick = Some((20, 5 * SECOND));
-        scenario.matches[0].spare_mode = SpareMode::Pages;
+        scenario.matches[0].copies = Copies::Pages;
     });
-    assert_reconfigurations(&outcomes, 1);
+    assert_failovers(&outcomes, 1);
     for outcome in outcomes {
         // The tick takes up to 6 s.
         assert!(outcome.longest_gap <= 9 * SECOND, "the freeze is {} ns", outcome.longest_gap);
@@ -201,10 +204,9 @@ fn hung_primary_does_not_compete_with_a_backup_whose_spare_runs_a_long_step() {
     for milliseconds in [550, 1_000] {
         let outcomes = run_variants(4, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.slow_tick) =
-                (SpareMode::Auto, Some((20, milliseconds * MILLISECOND)));
+            (plan.copies, plan.slow_tick) = (Copies::Four, Some((20, milliseconds * MILLISECOND)));
         });
-        assert_reconfigurations(&outcomes, 1);
+        assert_failovers(&outcomes, 1);
     }
 }
 
@@ -218,7 +220,7 @@ fn failover_sends_a_snapshot_that_is_smaller_than_the_missing_log() {
         ];
         let outcomes = run_variants(3, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+            (plan.copies, plan.padding_bytes) = (Copies::Three, 6_000);
             plan.memory_bytes = MEBIBYTE;
         });
         assert_freeze(&outcomes, 800);
@@ -231,7 +233,7 @@ fn primary_whose_log_reaches_no_follower_is_replaced() {
         let faults = [plan_fault(START, Primary, Fault::DropLongMessages, 10_000)];
         let outcomes = run_variants(host_count, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.padding_bytes) = (SpareMode::Auto, 1_000);
+            (plan.copies, plan.padding_bytes) = (Copies::Four, 1_000);
         });
         assert_freeze(&outcomes, 2_200);
     }
@@ -248,7 +250,7 @@ fn failover_keeps_the_log_if_the_match_has_just_outgrown_it() {
         ];
         let outcomes = run_variants(3, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
-            (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+            (plan.copies, plan.padding_bytes) = (Copies::Three, 6_000);
         });
         assert_freeze(&outcomes, 3_000);
     }
@@ -262,8 +264,38 @@ fn pause_of_a_spare_during_a_failover_does_not_count_as_a_slow_link() {
     ];
     let outcomes = run_variants(3, &faults, |scenario| {
         let plan = &mut scenario.matches[0];
-        (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+        (plan.copies, plan.padding_bytes) = (Copies::Three, 6_000);
         plan.memory_bytes = MEBIBYTE;
     });
     assert!(outcomes.iter().all(|it| it.page_bytes.foreground == 0));
+}
+
+#[test]
+fn matches_do_not_circulate_among_hosts_that_are_all_slow() {
+    const MATCH_COUNT: usize = 8;
+    let create_fault = |host: usize, milliseconds: u64, start_interval: u64| {
+        let duration = milliseconds * MILLISECOND;
+        let stall = Stall { interval: duration + (1 + host as u64) * MILLISECOND, duration };
+        plan_fault(
+            START + 3_000 + host as u64 * start_interval,
+            Host(host),
+            Fault::StarveHost(stall),
+            12_000,
+        )
+    };
+    // Most primaries tolerate the shorter stalls. The longer ones begin on one host after the other.
+    let cases = (0..3).flat_map(|seed| [(seed, 30, 0, 0), (seed, 80, 1_000, 1)]);
+    for (seed, milliseconds, start_interval, min_count) in cases {
+        let faults = (0..4).map(|host| create_fault(host, milliseconds, start_interval)).collect();
+        let mut scenario = Scenario::new(seed, 4, faults);
+        scenario.matches = vec![scenario.matches[0]; MATCH_COUNT];
+        // The stalls are long enough for slowness, and too short for a verdict.
+        scenario.cluster.failure_timeout = std::time::Duration::from_millis(100);
+        let takeover_count = run_scenario(scenario).unwrap().takeover_count;
+        // The first hand-overs precede the news that their targets are slow. One in each 2 s would be six a match.
+        assert!(
+            (min_count..=3 * MATCH_COUNT as u64).contains(&takeover_count),
+            "seed {seed} with stalls of {milliseconds} ms: {takeover_count} takeovers"
+        );
+    }
 }

@@ -17,7 +17,7 @@ use understudy_protocol::ids::ContentHash;
 
 use super::{ContentCache, PartialEntry, TreePart};
 use crate::Progress;
-use crate::host_files::{convert_path, get_path_errno};
+use crate::host_paths::{convert_path, get_path_errno};
 
 /// Smaller files of a tree go into packs. Reading a larger one costs far more than opening it.
 pub(crate) const MAX_PACKED_FILE_BYTES: u64 = 4 << 20;
@@ -91,6 +91,8 @@ pub(crate) struct Import {
 pub(super) enum ImportKey {
     File(FileVersion),
     Pack(Vec<FileVersion>),
+    /// The content with this hash in the image store.
+    Stored(ContentHash),
 }
 
 impl ImportKey {
@@ -152,15 +154,17 @@ pub(super) fn copy_bytes(
 }
 
 impl ContentCache {
-    /// Returns whether the cache holds `reference`, after importing it from its path if this host
-    /// has the same content there. Other content is not imported: the path may name a hidden file.
+    /// Returns whether the cache holds `reference`, after importing it from the image store, or from its
+    /// path if this host has the same content there. Other content is not imported: the path may name a hidden file.
     /// An error is a fault of this host, such as a full disk.
     pub fn import_original(
         &self,
         reference: &ContentReference,
         progress: &Progress,
     ) -> io::Result<bool> {
-        if self.preload_entry(&reference.hash, progress)? {
+        if self.preload_entry(&reference.hash, progress)?
+            || self.import_stored(reference, progress)?
+        {
             return Ok(true);
         }
         if find_version(reference).is_none() {
@@ -280,7 +284,7 @@ impl ContentCache {
 
     /// Creates the entry for `key` with `write_entry`, which returns the members and whether the same
     /// key will always give the same entry.
-    fn import_once(
+    pub(super) fn import_once(
         &self,
         key: ImportKey,
         expected_bytes: u64,

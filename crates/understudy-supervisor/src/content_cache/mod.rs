@@ -2,6 +2,7 @@
 
 mod import;
 mod memory;
+mod stored;
 mod tree;
 
 use std::collections::{HashMap, HashSet};
@@ -10,11 +11,12 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::files::store::ContentStore;
 use understudy_protocol::ids::ContentHash;
 
 pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
@@ -95,6 +97,8 @@ pub struct ContentCache {
     /// Held while a name in the directory and its item in `entries` change.
     directory_lock: Mutex<()>,
     imports: Mutex<HashMap<ImportKey, Arc<ImportSlot>>>,
+    /// The images of the host.
+    store: OnceLock<Arc<dyn ContentStore>>,
 }
 
 impl ContentCache {
@@ -117,6 +121,7 @@ impl ContentCache {
             entries: Mutex::default(),
             directory_lock: Mutex::default(),
             imports: Mutex::default(),
+            store: OnceLock::new(),
         })
     }
 
@@ -199,6 +204,7 @@ impl ContentCache {
     fn create_partial_entry(&self, expected_bytes: u64) -> io::Result<PartialEntry> {
         Ok(PartialEntry {
             file: NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.directory)?,
+            is_linked: false,
             memory: self.budget.allocate_memory(expected_bytes)?,
             hasher: blake3::Hasher::new(),
         })
@@ -210,6 +216,10 @@ impl ContentCache {
         let _guard = self.lock_directory();
         // An undamaged entry stays, so that all processes share its memory.
         if !self.contains_hash(&hash) {
+            // A rename between two links to one file would leave both.
+            if partial.is_linked {
+                let _ = fs::remove_file(self.get_entry_path(&hash));
+            }
             partial.file.persist(self.get_entry_path(&hash))?;
             let (last_used, loader) = (Instant::now(), Arc::default());
             let entry = Entry { size, last_used, is_damaged: false, sealed, loader };
@@ -239,6 +249,8 @@ impl ContentCache {
 #[derive(Debug)]
 struct PartialEntry {
     file: NamedTempFile,
+    /// Whether `file` is a hard link that has the bytes already, so that writes skip it.
+    is_linked: bool,
     memory: Option<UnsealedContent>,
     hasher: blake3::Hasher,
 }
@@ -251,7 +263,7 @@ impl PartialEntry {
 
 impl Write for PartialEntry {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let byte_count = self.file.write(bytes)?;
+        let byte_count = if self.is_linked { bytes.len() } else { self.file.write(bytes)? };
         if let Some(memory) = &mut self.memory {
             memory.write_all(&bytes[..byte_count])?;
         }

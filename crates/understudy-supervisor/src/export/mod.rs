@@ -18,8 +18,8 @@ use understudy_protocol::codec::decode_value;
 
 pub use self::unpack::unpack_archive;
 use self::writer::ArchiveWriter;
+use crate::error::create_unexpected_reply_error;
 use crate::scheduling::read_cpu_time;
-use crate::snapshot_port::create_unexpected_reply_error;
 
 /// The space that the headers and the padding of an entry can take in the archive, besides its names.
 const ENTRY_OVERHEAD_BYTES: u64 = 8 * 512;

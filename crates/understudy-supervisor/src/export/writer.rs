@@ -57,8 +57,9 @@ fn create_header(entry_type: EntryType, size: u64, permissions: u16) -> Header {
     header.set_entry_type(entry_type);
     header.set_size(size);
     header.set_mode(u32::from(permissions) & 0o777);
-    header.set_uid(rustix::process::getuid().as_raw().into());
-    header.set_gid(rustix::process::getgid().as_raw().into());
+    // The archives of the members are compared, and their agents can run as different users.
+    header.set_uid(0);
+    header.set_gid(0);
     header
 }
 

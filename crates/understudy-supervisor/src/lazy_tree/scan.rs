@@ -21,10 +21,8 @@ use super::store::StoreLock;
 use super::{LazyTree, ScanStore, TreeScan, run_in_pool};
 use crate::Progress;
 use crate::content_cache::{FileVersion, SourceFile};
-use crate::host_files::{
-    convert_metadata, get_path_errno, mark_unreadable_directory, open_handle, read_directory,
-};
-use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility};
+use crate::host_paths::{get_path_errno, mark_unreadable_directory, open_handle, read_directory};
+use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility, convert_metadata};
 
 /// Hashing waits for the disk as much as for the CPU.
 const MAX_HASH_THREAD_COUNT: usize = 32;

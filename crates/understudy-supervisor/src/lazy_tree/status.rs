@@ -15,7 +15,7 @@ use understudy_protocol::files::{ContentReference, FileKind};
 
 use super::{LazyTree, run_in_pool};
 use crate::Progress;
-use crate::host_files::{compute_change_delay, convert_path, open_handle};
+use crate::host_paths::{compute_change_delay, convert_path, open_handle};
 
 /// More threads would only contend in the kernel, and take cores from matches.
 pub(crate) const MAX_STATUS_THREAD_COUNT: usize = 8;

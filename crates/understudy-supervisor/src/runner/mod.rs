@@ -116,6 +116,11 @@ impl LocalHost {
         captures_declared_paths: bool,
     ) -> io::Result<(VecDeque<FileResult>, LazyFiles)> {
         let (progress, cache) = (Progress::default(), self.launcher.get_content_cache().clone());
+        if let Some(image) = &program.image {
+            let (results, files) =
+                self.system_files.capture_image(program, image, &cache, true, &progress)?;
+            return Ok((results.into(), files));
+        }
         let system = self.system_files.capture_tree(Duration::MAX, &progress, &mut |_| {})?;
         let host_files = HostFiles::new(program, system.clone(), cache, &progress)?;
         let mut results = VecDeque::from([host_files.get_resolved_paths()]);
@@ -148,6 +153,8 @@ pub struct RunnerOptions {
     /// Whether steps take their CPU time, and the clocks of the program advance with its computation, as in
     /// a cluster. Two such runs differ.
     pub measures_computation: bool,
+    /// Whether the recording must replay, as that of `match start --record`. Otherwise the CPU timer may preempt a thread.
+    pub is_recorded: bool,
     /// Whether the declared paths are copied at the start, as in a cluster. Otherwise they are hashed at
     /// the start, and each file is copied when it is first opened, and the log names it.
     pub captures_declared_paths: bool,
@@ -175,7 +182,8 @@ pub struct LocalRunner {
     pending_events: Vec<u8>,
     /// For each player over TCP, the number of updates that the log has acknowledged.
     acknowledged_counts: Vec<(PlayerIndex, usize)>,
-    missing_paths: BTreeSet<PathBuf>,
+    /// `None` for an image, which hides nothing.
+    missing_paths: Option<BTreeSet<PathBuf>>,
     transcript: Transcript,
     /// The status of the latest step, with its measurement if the run uses that.
     status: StepStatus,
@@ -208,7 +216,7 @@ impl LocalRunner {
             port_count: program.ports.len(),
             pending_events: Vec::new(),
             acknowledged_counts: Vec::new(),
-            missing_paths: BTreeSet::new(),
+            missing_paths: program.image.is_none().then(BTreeSet::new),
             transcript: Transcript::default(),
             status: StepStatus::default(),
             overload_monitor: OverloadMonitor::default(),
@@ -220,6 +228,9 @@ impl LocalRunner {
         runner.push_event(&Event::Start { program: Box::new(program), seed: runner.options.seed });
         let version = runner.options.machine_version.unwrap_or(MachineVersion::CURRENT);
         runner.push_event(&Event::MachineVersion(version));
+        if runner.options.is_recorded {
+            runner.push_event(&Event::Recording);
+        }
         Ok(runner)
     }
 
@@ -230,7 +241,12 @@ impl LocalRunner {
 
     /// Returns the paths that the program looked up, and that exist on this host but are hidden from it.
     pub fn list_hidden_paths(&self) -> Vec<&Path> {
-        self.missing_paths.iter().map(PathBuf::as_path).filter(|path| path.exists()).collect()
+        self.missing_paths
+            .iter()
+            .flatten()
+            .map(PathBuf::as_path)
+            .filter(|path| path.exists())
+            .collect()
     }
 
     /// Returns what an ended run has shown about the CPU time of the program, if it has measured that.
@@ -262,6 +278,14 @@ impl LocalRunner {
     /// Returns the time since the start, on the clock of the run.
     pub fn get_elapsed_time(&self) -> Duration {
         self.get_host_time() - HostTime(0)
+    }
+
+    /// Returns the wall clock of the run.
+    pub fn get_wall_time(&self) -> WallTime {
+        match self.options.uses_real_time {
+            true => SystemTime::now().into(),
+            false => VIRTUAL_START_TIME + self.get_elapsed_time(),
+        }
     }
 
     /// Adds `event` to the next record. Step 1 must have run before the first call.
@@ -299,7 +323,7 @@ impl LocalRunner {
         };
         let is_starting = self.options.measures_computation
             && self.transcript.status.step != Step(0)
-            && self.transcript.listening_ports.len() < self.port_count;
+            && !self.transcript.is_ready(self.port_count);
         self.clock.record_computation(self.status.measurement.cpu_nanoseconds);
         let header = self.clock.sample_header(started_at, wall_time, self.status.get_time_limit());
         let is_due = |interval: Option<u64>| {
@@ -329,7 +353,7 @@ impl LocalRunner {
         if self.options.measures_computation {
             let cpu_time = self.get_step_cpu_time();
             self.virtual_time = self.virtual_time + cpu_time;
-            let is_listening = self.transcript.listening_ports.len() >= self.port_count;
+            let is_listening = self.transcript.is_ready(self.port_count);
             self.overload_monitor.record_step(
                 started_at,
                 wall_time,
@@ -407,8 +431,10 @@ impl LocalRunner {
                         .map_err(RunnerError::HostFile)?
                 }
             };
-            if let (FileRequest::Metadata(path), FileResult::Error(_)) = (request, &result) {
-                self.missing_paths.insert(OsStr::from_bytes(path).into());
+            if let (FileRequest::Metadata(path), FileResult::Error(_)) = (request, &result)
+                && let Some(missing_paths) = &mut self.missing_paths
+            {
+                missing_paths.insert(OsStr::from_bytes(path).into());
             }
             self.push_event(&Event::FileResult(result));
         }

@@ -1,7 +1,9 @@
 //! What a program has done so far.
 
 use understudy_core::digest::extend_digest;
-use understudy_protocol::codec::DecodeError;
+use understudy_protocol::agones::SdkReport;
+use understudy_protocol::codec::{DecodeError, decode_value};
+use understudy_protocol::crash::Crash;
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::ids::{OutputDigest, PlayerIndex};
 use understudy_protocol::output::{ConsoleStream, Output, StepOutput, StepStatus};
@@ -43,6 +45,10 @@ pub struct Transcript {
     pub unsupported_features: Vec<String>,
     /// The destinations to which traffic has failed, each with the cause.
     pub connection_failures: Vec<(String, FailureCause)>,
+    /// The latest state of the Agones SDK server.
+    pub sdk_report: Option<SdkReport>,
+    /// The latest crash of a process.
+    pub crash: Option<Crash>,
     /// The running digest of all outputs.
     pub digest: OutputDigest,
     /// The memory digests, in step order.
@@ -55,6 +61,14 @@ impl Transcript {
     /// Returns what `player` has received.
     pub fn get_player(&self, player: PlayerIndex) -> &PlayerTranscript {
         &self.players[player.0 as usize]
+    }
+
+    /// Returns whether a program with `port_count` declared ports has finished its start-up.
+    pub(super) fn is_ready(&self, port_count: usize) -> bool {
+        match &self.sdk_report {
+            Some(report) => report.has_been_ready,
+            None => self.listening_ports.len() >= port_count,
+        }
     }
 
     pub(super) fn apply_output(&mut self, output: StepOutput<'_>) -> Result<(), DecodeError> {
@@ -82,6 +96,8 @@ impl Transcript {
                 Output::Listening(port) => self.listening_ports.push(port),
                 Output::Unreachable(port) => self.unreachable_ports.push(port),
                 Output::Unsupported(name) => self.unsupported_features.push(name.to_owned()),
+                Output::SdkReport(report) => self.sdk_report = Some(decode_value(report)?),
+                Output::Crashed(crash) => self.crash = Some(decode_value(crash)?),
                 Output::GatewayNeeded
                 | Output::Lingering { .. }
                 | Output::Accepted { .. }

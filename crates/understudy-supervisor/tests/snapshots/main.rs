@@ -466,3 +466,18 @@ fn a_running_process_refuses_chunks() {
     }
     assert_matches_plain_run(&mut runner, WRITING_GUEST);
 }
+
+#[test]
+fn digests_free_the_pages_of_zeros_that_are_no_longer_written() {
+    const GUEST: &str = "write 1024 8 1";
+    let measure_run = |digest_interval| {
+        let options = RunnerOptions { digest_interval, ..RunnerOptions::default() };
+        let mut runner = start_guest(GUEST, options);
+        run_ticks(&mut runner, 10);
+        (get_port(&runner).read_private_bytes() as usize, runner.get_transcript().stdout.clone())
+    };
+    let (unscanned_bytes, expected_output) = measure_run(None);
+    let (scanned_bytes, output) = measure_run(Some(1));
+    assert_eq!(output, expected_output);
+    assert!(scanned_bytes + 768 * KIB < unscanned_bytes, "{scanned_bytes} and {unscanned_bytes}");
+}

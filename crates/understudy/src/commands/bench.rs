@@ -44,7 +44,7 @@ pub struct BenchArguments {
 #[derive(clap::Subcommand)]
 enum BenchCommand {
     #[command(flatten)]
-    Scenario(Scenario),
+    Scenario(Box<Scenario>),
     /// Run one host's share of the unprotected matches for `control`, until a signal
     Serve(ServeArguments),
     /// Play a share of the unprotected matches of `serve`, and record what happens

@@ -14,7 +14,7 @@ use understudy_operator::CpuCapacity;
 use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
 use understudy_operator::daemon::TerminationSignals;
 
-use super::shards::{self, ShardCommand};
+use super::shards::{self, ShardCommand, parse_url};
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
@@ -133,12 +133,6 @@ impl From<LimitArguments> for HostLimits {
     }
 }
 
-/// Accepts `HOST:PORT` for `http://HOST:PORT`, as `etcdctl` does.
-pub(super) fn parse_url(text: &str) -> Result<String> {
-    let text = text.trim();
-    Ok(if text.contains("://") { text.to_owned() } else { format!("http://{text}") })
-}
-
 pub async fn run_command(command: ClusterCommand) -> Result<()> {
     let executable = env::current_exe().context("cannot find the understudy executable")?;
     match command {
@@ -182,7 +176,8 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
                 state_directory: arguments.state_directory,
                 limits: arguments.limits.into(),
             };
-            generate_fleet(&arguments.output_directory, &options)?;
+            let host_count = generate_fleet(&arguments.output_directory, &options)?;
+            shards::warn_of_missing_shards(host_count, 1 + options.etcd_shards.len());
             let directory = arguments.output_directory.display();
             if arguments.output_directory.join("etcd").is_dir() {
                 print_line(format!(

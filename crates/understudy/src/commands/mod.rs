@@ -16,17 +16,25 @@ mod doctor;
 
 mod demo;
 
+mod events;
+
 mod gateway;
 
 mod host;
 
+mod image;
+
 mod matches;
+
+mod pool;
 
 mod replay;
 
 mod proxy;
 
 mod shards;
+
+mod token;
 
 use std::process::ExitCode;
 
@@ -45,8 +53,20 @@ pub enum Command {
     /// Start, inspect and stop matches
     Match(matches::MatchArguments),
 
+    /// Keep matches ready for `match allocate`
+    Pool(pool::PoolArguments),
+
+    /// Print what has happened to matches, one JSON object a line
+    Events(events::EventsArguments),
+
+    /// Create and revoke tokens that allow only a part of the API
+    Token(token::TokenArguments),
+
     /// List, drain and remove hosts
     Host(host::HostArguments),
+
+    /// Store container images on the hosts
+    Image(image::ImageArguments),
 
     /// Run the agent of one host
     Agent(agent::AgentArguments),
@@ -84,7 +104,15 @@ impl Command {
 
             Self::Match(arguments) => run_async(matches::run_command(arguments))?,
 
+            Self::Pool(arguments) => run_async(pool::run_command(arguments))?,
+
+            Self::Events(arguments) => run_async(events::run_command(arguments))?,
+
+            Self::Token(arguments) => run_async(token::run_command(arguments))?,
+
             Self::Host(arguments) => run_async(host::run_command(arguments))?,
+
+            Self::Image(arguments) => run_async(image::run_command(arguments))?,
 
             Self::Agent(arguments) => agent::run_command(&arguments)?,
 

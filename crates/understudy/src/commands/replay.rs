@@ -20,6 +20,9 @@ pub struct ReplayArguments {
     /// recorded path. They are found by file name, whole path or hash
     #[arg(long = "content-dir", value_name = "DIR")]
     content_directories: Vec<PathBuf>,
+    /// The container image of the match
+    #[arg(long, value_name = "REFERENCE", value_parser = crate::images::parse_reference)]
+    image: Option<understudy_images::ImageReference>,
     /// Write the files that the program wrote to this new directory
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: Option<PathBuf>,
@@ -45,16 +48,15 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
     let describe_error = |error| match error {
         ReplayError::MissingContent { .. } => anyhow!(
             "{error} with that content; give --content-dir a directory that has it, such as a copy \
-             of STATE_DIRECTORY/content from a host of the match"
+             of STATE_DIRECTORY/content from a host of the match, or give its --image"
         ),
         _ => anyhow!("cannot replay {path:?}: {error}"),
     };
-    let mut replayer = Replayer::new(
-        BufReader::new(&mut source),
-        LocalHost::new()?,
-        arguments.content_directories,
-    )
-    .map_err(describe_error)?;
+    let host = LocalHost::new()?;
+    arguments.image.map(|image| crate::images::import_locally(&image, &host)).transpose()?;
+    let mut replayer =
+        Replayer::new(BufReader::new(&mut source), host, arguments.content_directories)
+            .map_err(describe_error)?;
 
     let (mut status, mut update_count) = (StepStatus::default(), 0_u64);
     loop {

@@ -4,12 +4,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use understudy_arbiter::{Arbiter, ListOptions};
+use understudy_arbiter::{Arbiter, ListOptions, MAX_HOSTS_PER_SHARD, MAX_SHARD_COUNT};
 use understudy_operator::AgentConfig;
 use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::records::MatchRecord;
 
-use super::cluster::parse_url;
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
@@ -106,4 +105,22 @@ async fn accept_records(arbiter: &Arbiter, names: &[String]) -> Result<()> {
 
 fn print_shard(shard_index: usize, endpoints: &[String]) -> Result<()> {
     print_line(format!("{shard_index} {}", endpoints.join(",")))
+}
+
+/// Warns if `shard_count` etcd clusters are too few for the takeovers after the loss of a rack.
+pub(super) fn warn_of_missing_shards(host_count: usize, shard_count: usize) {
+    let needed_count = host_count.div_ceil(MAX_HOSTS_PER_SHARD).min(MAX_SHARD_COUNT);
+    if shard_count < needed_count {
+        eprintln!(
+            "warning: {host_count} hosts need {needed_count} etcd clusters, and this command names \
+             {shard_count}. With fewer, takeovers wait for etcd after the loss of a rack; add \
+             --etcd-shard for each that the fleet lacks"
+        );
+    }
+}
+
+/// Accepts `HOST:PORT` for `http://HOST:PORT`, as `etcdctl` does.
+pub(super) fn parse_url(text: &str) -> Result<String> {
+    let text = text.trim();
+    Ok(if text.contains("://") { text.to_owned() } else { format!("http://{text}") })
 }

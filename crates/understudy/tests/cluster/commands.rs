@@ -134,11 +134,10 @@ async fn merged_loads_find_a_failure_that_they_did_not_inject() {
     let report = context.run_benchmark("merge share-0.json share-1.json --control control.gz");
     assert_eq!(report["freeze"]["unprotected"]["count"], 6);
     let failure = &report["freeze"]["failures"][0];
-    assert_eq!(
-        (failure["affected"]["count"].as_u64(), failure["unaffected"]["count"].as_u64()),
-        (Some(3), Some(3)),
-        "{failure:#}"
-    );
+    let count_matches = |group: &str| failure[group]["count"].as_u64().unwrap_or(0);
+    // The other share has a follower on that host. Its loss shows only if it is removed before the load ends.
+    let other_count = count_matches("lost_follower") + count_matches("unaffected");
+    assert_eq!((count_matches("lost_primary"), other_count), (3, 3), "{failure:#}");
     assert!(testbed.get_client().list_matches().await.unwrap().is_empty());
 }
 

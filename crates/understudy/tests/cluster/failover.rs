@@ -2,7 +2,7 @@
 
 use understudy_bench::scenario::get_default_match_count;
 
-use crate::harness::TestContext;
+use crate::harness::{STALL_TOLERANT_FAILURE_TIMEOUT, TestContext};
 
 /// Five of four hosts die in turn and come back empty, under up to 40 `full` matches.
 fn fail_five_hosts(arbiter: &str) {
@@ -58,8 +58,11 @@ fn measure_sent_mebibytes(name: &str, options: &str) -> f64 {
 /// Such a match writes too many pages for a direct snapshot, so each spare comes from a local copy.
 #[test]
 fn a_failover_sends_no_pages_of_a_match_that_rewrites_its_heap() {
-    let options = "--profile heavy --memory 256 --matches 1 --spare replay";
-    let sent_mebibytes = measure_sent_mebibytes("replaying-spare", options);
+    let timeout = STALL_TOLERANT_FAILURE_TIMEOUT.as_secs_f64();
+    let options = format!(
+        "--profile heavy --memory 256 --matches 1 --spare replay --failure-timeout {timeout}"
+    );
+    let sent_mebibytes = measure_sent_mebibytes("replaying-spare", &options);
     assert!(sent_mebibytes < 1.0, "sent_mebibytes={sent_mebibytes}");
 }
 
@@ -137,6 +140,19 @@ fn fail_host_during_hang(kind: &str) {
     ));
     // The hang and the death each count.
     assert_eq!(report["freeze"]["by_kind"]["hang"]["failure_count"], 2);
+}
+
+/// A match that needed a claim would be frozen for the whole outage.
+#[test]
+fn matches_play_on_when_their_backups_die_while_etcd_is_down() {
+    let report = TestContext::acquire_context("follower-without-etcd").run_benchmark(
+        "quorum follower-death-without-etcd --hosts 5 --profile small --matches 6 --failures 1 \
+         --duration 3 --control-duration 0",
+    );
+    let freeze = &report["freeze"]["by_kind"]["follower"];
+    assert_eq!(freeze["lost_follower"]["count"], 6, "{report:#}");
+    assert!(freeze["lost_follower"]["max_ms"].as_f64().unwrap() < 1500.0, "{report:#}");
+    assert!(freeze["restaging_seconds"].is_number(), "{report:#}");
 }
 
 #[test]

@@ -46,8 +46,8 @@ async fn shares_outlive_a_failed_start_and_a_dead_agent_and_merge_into_one_repor
     let host_name = matches[0].primary.clone().unwrap();
     let failed_at = read_wall_time().0 as f64 / 1e9;
     testbed.stop_host(testbed.find_host(Some(&host_name)).unwrap()).unwrap();
-    // This is the length of the measurement, in which churn matches start and end.
-    tokio::time::sleep(Duration::from_secs(10)).await;
+    // This is the length of the measurement, in which churn matches start and end, and dead members are removed.
+    tokio::time::sleep(Duration::from_secs(16)).await;
     for (child, _) in &shares {
         let process_id = rustix::process::Pid::from_child(child);
         rustix::process::kill_process(process_id, rustix::process::Signal::TERM).unwrap();
@@ -90,7 +90,11 @@ async fn history_keeps_the_reports_that_leave_the_status() {
     let check_history = async || {
         let history = client.get_match(&plan.name).await?.history;
         let epochs: Vec<_> = history.iter().map(|failover| failover.epoch).collect();
-        anyhow::ensure!(epochs == [1, 2, 3, 4, 5], "the history has the epochs {epochs:?}");
+        // Each migration is a hand-over, and then the replacement of the former primary.
+        anyhow::ensure!(
+            epochs == [1, 2, 2, 3, 3, 4, 4, 5, 5],
+            "the history has the epochs {epochs:?}"
+        );
         Ok(())
     };
     wait_until(check_history, Duration::from_secs(10)).await.unwrap();

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use understudy_bench::report::Report;
 use understudy_bench::scenario::Environment;
@@ -12,7 +13,11 @@ use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_testing::assert_success;
 
 /// The cores that one test may keep busy.
-const CORES_PER_TEST: usize = 16;
+const CORES_PER_TEST: usize = 10;
+
+/// With this `failure_timeout`, no stall of the test machine below 40 ms causes a takeover. It is for tests
+/// that expect none but their own. The benchmarks, which accept them, have the default.
+pub const STALL_TOLERANT_FAILURE_TIMEOUT: Duration = Duration::from_millis(80);
 
 /// A share of the machine for one test, and the directory that keeps its logs.
 pub struct TestContext {
@@ -52,17 +57,21 @@ impl TestContext {
 
     /// Starts `host_count` hosts in racks of their own, on the built-in arbiter.
     pub async fn start_testbed(&self, host_count: usize) -> Testbed {
-        self.start_cluster(LocalClusterOptions::new(host_count)).await
+        let mut cluster = LocalClusterOptions::new(host_count);
+        // Only a match of four members has an early takeover.
+        cluster.limits.failure_timeout =
+            (host_count >= 4).then_some(STALL_TOLERANT_FAILURE_TIMEOUT);
+        self.start_cluster(cluster).await
     }
 
-    /// Like [`Self::start_testbed`], but each match has at most one spare.
+    /// Like [`Self::start_testbed`], but each match has at most three members.
     pub async fn start_without_second_spares(&self, host_count: usize) -> Testbed {
         let mut cluster = LocalClusterOptions::new(host_count);
         cluster.limits.second_spares = Some(false);
         self.start_cluster(cluster).await
     }
 
-    async fn start_cluster(&self, cluster: LocalClusterOptions) -> Testbed {
+    pub async fn start_cluster(&self, cluster: LocalClusterOptions) -> Testbed {
         let options = TestbedOptions {
             cluster,
             log_directory: self.environment.log_directory.clone(),
@@ -102,7 +111,7 @@ pub async fn stop_member_host(testbed: &mut Testbed, fails_primary: bool) -> usi
     let host_index = testbed.find_host(host_name.as_deref()).unwrap();
     testbed.stop_host(host_index).unwrap();
     let after = testbed.wait_until_settled().await.unwrap().remove(0);
-    assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");
+    assert!((after.epoch > before.epoch || !fails_primary) && after.drift_count == 0, "{after:?}");
     host_index
 }
 

@@ -2,12 +2,13 @@
 //!
 //! It needs the packages openarena, openarena-server, xvfb, libgl1-mesa-dri and iproute2.
 
+use std::net::UdpSocket;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::ensure;
 use tokio::process::Command;
-use understudy_bench::load::starter::MatchStarter;
+use understudy_bench::testbed::child::ChildProcess;
 use understudy_bench::wait::wait_until;
 use understudy_testing::{enter_network_namespace, expect_success};
 
@@ -17,6 +18,7 @@ use crate::harness::{TestContext, replace_host, stop_member_host};
 const TIMEOUT: Duration = Duration::from_secs(90);
 /// Three seconds of play.
 const PLAYED_PACKET_COUNT: usize = 60;
+const RELAY_ADDRESS: &str = "127.0.0.1:27970";
 const JOIN_LINE: &str = "probe^7 entered the game";
 
 const SERVER_ARGUMENTS: &str = "+set dedicated 1 +set net_enabled 1 +set net_ip 127.0.0.1 +set net_port 27960 \
@@ -27,7 +29,7 @@ const CLIENT_ARGUMENTS: &str = "+set r_fullscreen 0 +set r_mode 0 +set s_initsou
 const NO_REGISTRATION_ARGUMENTS: [&str; 6] = ["+set", "sv_master1", "", "+set", "sv_master2", ""];
 
 #[tokio::test]
-async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
+async fn real_client_survives_three_host_deaths_without_loss_and_the_death_of_its_relay() {
     if !enter_network_namespace() {
         return;
     }
@@ -39,14 +41,15 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
     );
     command.args(NO_REGISTRATION_ARGUMENTS).args(SERVER_ARGUMENTS.split_whitespace());
     expect_success(&mut command);
-    let (_proxy, addresses) =
-        MatchStarter::connect_testbed(&testbed).unwrap().start_proxy(&["openarena"]).await.unwrap();
+    let arguments = format!("proxy openarena={RELAY_ADDRESS} --relay-group eu");
+    let mut relay_command = Command::from(context.create_operator_command(&testbed, &arguments));
+    let (relay, _) = ChildProcess::start_server(&mut relay_command, "ready").await.unwrap();
 
     let display = Display::start_display().await;
     let log_path = context.output_directory.join("client.log");
     let mut command = Command::new("/usr/games/openarena");
     command.args(NO_REGISTRATION_ARGUMENTS).args(CLIENT_ARGUMENTS.split_whitespace());
-    command.arg("+connect").arg(addresses[0].to_string());
+    command.arg("+connect").arg(RELAY_ADDRESS);
     let _client = display.spawn_client(&mut command, testbed.get_directory(), &log_path);
     wait_for_play(&log_path).await;
 
@@ -68,6 +71,19 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
     for pair in list_sequence_numbers(&log).windows(2) {
         assert_eq!(pair[1], pair[0] + 1);
     }
+
+    // The relay and the host of the primary die at once. Packets may be lost, but none is repeated.
+    let primary = testbed.wait_until_settled().await.unwrap().remove(0).primary;
+    testbed.stop_host(testbed.find_host(primary.as_deref()).unwrap()).unwrap();
+    drop(relay);
+    let bind_address = async || Ok(UdpSocket::bind(RELAY_ADDRESS).map(drop)?);
+    wait_until(bind_address, TIMEOUT).await.unwrap();
+    let _relay = ChildProcess::start_server(&mut relay_command, "ready").await.unwrap();
+    wait_for_play(&log_path).await;
+    let log = read_log(&log_path);
+    assert_eq!(log.matches(JOIN_LINE).count(), 1);
+    assert!(!log.contains("Out of order") && !log.contains("timed out"));
+    assert!(list_sequence_numbers(&log).is_sorted());
 }
 
 /// Returns the complete lines of the log.

@@ -1,4 +1,5 @@
-//! Stopped hosts: no stale output, no output without a backup, and no restart of a lost match.
+//! Stopped hosts: no stale output, no output without a commit quorum, no loss after two deaths, and no
+//! restart of a lost match.
 
 use std::time::Duration;
 
@@ -26,7 +27,9 @@ async fn start_match(testbed: &mut Testbed) -> Experiment<'_> {
     (plan.primary_host, plan.backup_host) = (Some("host-1".into()), Some("host-2".into()));
     let mut experiment = Experiment::start_experiment(testbed, &options, &[plan]).await.unwrap();
     play_ticks(&mut experiment, 10).await;
-    experiment.refresh_matches().await.unwrap();
+    let (matches, incomplete_count) = experiment.testbed.wait_until_complete().await.unwrap();
+    assert_eq!(incomplete_count, 0, "{matches:?}");
+    experiment.matches = matches;
     experiment
 }
 
@@ -76,7 +79,7 @@ async fn backup_takes_over_from_a_paused_primary_whose_output_is_never_delivered
     assert!(old.last_received_at < new.first_received_at, "{epochs:?}");
     let history = experiment.testbed.get_client().get_match("match-0").await.unwrap().history;
     let takeover = history.iter().find(|failover| failover.epoch == new.epoch.0).unwrap();
-    assert_eq!(takeover.primary, "host-2");
+    assert_ne!(takeover.primary, "host-1");
     assert_promises_held(experiment).await;
 }
 
@@ -87,7 +90,7 @@ async fn no_output_leaves_until_another_host_holds_the_state() {
     let mut experiment = start_match(&mut testbed).await;
     let first_epoch = experiment.matches[0].epoch;
 
-    // With the only other host stopped too, the primary has nowhere to seed a backup.
+    // With the only other host stopped too, the primary has no follower left.
     experiment.testbed.signal_host(2, Signal::STOP).unwrap();
     experiment.stop_hosts("stop", &[1]).unwrap();
     let stopped_at = read_wall_time();
@@ -104,19 +107,56 @@ async fn no_output_leaves_until_another_host_holds_the_state() {
     experiment.await_recovery().await.unwrap();
     play_ticks(&mut experiment, 30).await;
     let info = &experiment.matches[0];
-    assert_eq!((info.primary.as_deref(), info.backup.as_deref()), (Some("host-1"), Some("host-3")));
+    // A primary without a commit quorum asks the returning follower to take over, and may lose that race.
+    let mut hosts = info.members.clone();
+    hosts.sort();
+    assert_eq!(hosts, ["host-1", "host-3"]);
     assert_promises_held(experiment).await;
 }
 
+/// The matches have every pair of hosts as primary and backup, so the two deaths hit every pair of roles.
 #[tokio::test]
-async fn match_that_loses_both_members_is_reported_and_not_restarted() {
+async fn matches_survive_the_simultaneous_death_of_any_two_members() {
+    for member_count in [4, 3] {
+        let context = TestContext::acquire_context(&format!("two-deaths-of-{member_count}"));
+        let mut testbed = match member_count {
+            3 => context.start_without_second_spares(4).await,
+            _ => context.start_testbed(4).await,
+        };
+        let options = LoadOptions::new(1, Profile::Small);
+        let pairs = (1..=4).flat_map(|primary| (1..=4).map(move |backup| [primary, backup]));
+        let plan_match = |(index, hosts): (usize, [usize; 2])| {
+            let mut plan = options.plan_match("match", index);
+            [plan.primary_host, plan.backup_host] = hosts.map(|it| Some(format!("host-{it}")));
+            plan
+        };
+        let plans: Vec<_> = pairs.filter(|[a, b]| a != b).enumerate().map(plan_match).collect();
+        let mut experiment =
+            Experiment::start_experiment(&mut testbed, &options, &plans).await.unwrap();
+        let (matches, incomplete_count) = experiment.testbed.wait_until_complete().await.unwrap();
+        assert_eq!(incomplete_count, 0, "{matches:?}");
+        experiment.matches = matches;
+
+        experiment.stop_hosts("stop", &[0, 1]).unwrap();
+        experiment.await_recovery().await.unwrap();
+        play_ticks(&mut experiment, 30).await;
+        let mut report = Report::default();
+        report.add_recording(experiment.load.finish_load(Ok(())).await.unwrap());
+        assert_passed(&report);
+        let expected_count = if member_count == 4 { 12 } else { 2 };
+        assert!(report.verdict.double_failure_count >= expected_count, "{report}");
+    }
+}
+
+#[tokio::test]
+async fn match_that_loses_three_of_four_members_is_reported_and_not_restarted() {
     let context = TestContext::acquire_context("lost-match");
     let mut testbed = context.start_testbed(4).await;
     let mut experiment = start_match(&mut testbed).await;
     let first_epoch = experiment.matches[0].epoch;
 
-    experiment.stop_hosts("stop", &[0, 1]).unwrap();
-    experiment.restart_hosts(&[0, 1], DiskContent::Old).await.unwrap();
+    experiment.stop_hosts("stop", &[0, 1, 2]).unwrap();
+    experiment.restart_hosts(&[0, 1, 2], DiskContent::Old).await.unwrap();
     let check_reported = async || {
         let info = experiment.testbed.get_client().get_match("match-0").await?.summary;
         ensure!(info.state == MatchState::Lost, "the match is {}", info.state);
@@ -133,13 +173,9 @@ async fn match_that_loses_both_members_is_reported_and_not_restarted() {
     let mut report = Report::default();
     let freeze = report.add_recording(experiment.load.finish_load(Ok(())).await.unwrap());
     assert_eq!(freeze.affected.max_ms.0, f64::INFINITY);
-    // The spares survive, but only a member can take over, so the checker must report P6 too.
+    // The surviving follower may lack released output, so it must not take over. P6 does not cover this.
     let violations = &report.verdict.violations;
-    assert_eq!(violations.count_violations("P6"), 1, "{report}");
-    assert!(
-        violations.counts.keys().all(|kind| matches!(kind.get_promise(), "P5" | "P6")),
-        "{report}"
-    );
+    assert!(violations.counts.keys().all(|kind| kind.get_promise() == "P5"), "{report}");
     let epochs = &report.recording.unwrap().matches[0].timeline.epochs;
     assert_eq!(epochs.last().unwrap().epoch.0, first_epoch);
 }

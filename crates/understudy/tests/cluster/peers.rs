@@ -9,8 +9,9 @@ use understudy_network::link::{LinkPool, Priority, TlsIdentity};
 use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::ids::{AgentId, ContentHash, Epoch, MatchId, ReplicaId};
-use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
+use understudy_protocol::peer::HostTag;
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
+use understudy_protocol::replication::{Body, Message};
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::ClusterKey;
 use understudy_supervisor::runner::LocalHost;
@@ -36,8 +37,7 @@ async fn only_the_addressed_host_reports_a_replica_as_gone() {
     // One shard handles both in order, so an answer to the misrouted one would come first.
     for index in [1, 0] {
         let receiver = ReplicaId(index as u64);
-        let message =
-            PeerMessage { sender: ReplicaId(9), receiver, epoch: Epoch(1), body: PeerBody::Sealed };
+        let message = Message { sender: ReplicaId(9), receiver, epoch: Epoch(1), body: Body::Seal };
         let payload = encode_value(&(HostTag::from_name(&hosts[index].name), message));
         let mut datagram = Vec::new();
         sealer.seal_datagram(Some(MatchId(1)), &payload, &mut datagram);
@@ -46,8 +46,8 @@ async fn only_the_addressed_host_reports_a_replica_as_gone() {
     let mut buffer = [0; 1400];
     let length = socket.recv(&mut buffer).unwrap();
     let (.., payload) = DatagramOpener::new(&key).open_datagram(&mut buffer[..length]).unwrap();
-    let (_, answer): (HostTag, PeerMessage<'_>) = decode_value(payload).unwrap();
-    assert_eq!((answer.sender, answer.body), (ReplicaId(0), PeerBody::Gone));
+    let (_, answer): (HostTag, Message<'_>) = decode_value(payload).unwrap();
+    assert_eq!((answer.sender, answer.body), (ReplicaId(0), Body::ReplicaNotFound));
 }
 
 fn draw_integer(random: &mut fastrand::Rng) -> u64 {
@@ -105,14 +105,15 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            copy_count: None,
             destinations: Vec::new(),
         };
         // Most exchanges start with a well-formed request for a transfer of any kind.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..5));
-        let id = random.u64(..);
+        let (id, sequence) = (random.u64(..), draw_integer(&mut random));
         let is_incremental = id.is_multiple_of(2);
         let transfer =
-            (descriptor.id, epoch, ReplicaId(id), kind, None::<ReplicaId>, is_incremental);
+            (descriptor.id, epoch, id, sequence, kind, None::<ReplicaId>, is_incremental, false);
         let process_load = (draw_integer(&mut random), None::<u32>, 0u64);
         let request = (0u8, transfer, descriptor, draw_integer(&mut random), process_load);
         // The agent asks itself for an unknown runtime, and is refused.

@@ -88,6 +88,9 @@ fn the_removal_of_the_only_other_host_releases_results_that_one_disk_has() {
         TIMEOUT,
     );
     read_last_tick(&cluster);
+    assert_eq!(cluster.get_match("one")["has_unverified_files"], true);
+    let output = cluster.create_command("match files one --output-dir files").output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("no second member has confirmed"));
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn every_documented_operation_exists_and_requires_its_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 23);
+    assert_eq!(operation_count, 39);
     let (status, error) = fetch_json(&cluster, "PUT /v1/matches", "");
     assert_eq!((status, &error["code"]), (405, &json!("invalid_request")));
     for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
@@ -178,7 +178,8 @@ fn starts_and_pages_matches_and_rejects_bad_requests() {
 async fn joins_records_and_statuses_across_batches_and_pages() {
     const COPY_COUNT: usize = 20_000;
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 60s");
-    cluster.start_match("real", "");
+    // Only its status names the spare.
+    cluster.start_match("real", "--spare pages");
     let arbiter = cluster.connect_arbiter().await;
     wait_until(|| cluster.get_match("real")["spare"].is_string(), TIMEOUT);
     let record = arbiter.get_record::<MatchRecord>("real").await.unwrap().unwrap().value;
@@ -264,10 +265,13 @@ async fn match_on_a_host_that_registers_during_a_scan_is_not_lost() {
 fn metrics_and_alert_rules_pass_promtool() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 10s");
     cluster.start_match("secret-name", "--primary-host host-1");
+    crate::losses::wait_for_metric(
+        &cluster,
+        "understudy_reconfigurations_total{cause=\"start\"} 1",
+    );
     let (_, metrics) = send_request(&cluster, "GET /metrics", "", "");
     for line in [
         "understudy_replicas{role=\"primary\"} 1",
-        "understudy_reconfigurations_total{cause=\"start\"} 1",
         "understudy_unprotected_replicas 0",
         "understudy_arbiter_reachable 1",
     ] {

@@ -5,26 +5,33 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Stdio};
 
+use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use understudy_arbiter::Arbiter;
 use understudy_guests::build::compile_source;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_protocol::records::MatchRecord;
 use understudy_testing::{expect_success, wait_until};
 
-use crate::api::create_curl_command;
+use crate::api::{create_curl_command, load_admin_config};
 use crate::results::kill_hosts;
+use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
 const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
 
-struct Player {
+pub struct Player {
     proxy: Child,
     socket: UdpSocket,
     count: u32,
 }
 
 impl Player {
-    fn join_match(cluster: &TestCluster, name: &str) -> Self {
+    pub fn join_match(cluster: &TestCluster, name: &str) -> Self {
         let address =
             SocketAddr::from((Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000)), 7000));
         let mut command = cluster.create_command(&format!("proxy {name}={address}"));
@@ -39,7 +46,7 @@ impl Player {
 
     /// Asserts that the match answers, and has counted each earlier request once.
     #[track_caller]
-    fn increment_count(&mut self) {
+    pub fn increment_count(&mut self) {
         self.socket.send(b"+").unwrap();
         let mut reply = [0; 4];
         self.socket.recv(&mut reply).unwrap();
@@ -55,20 +62,56 @@ impl Drop for Player {
     }
 }
 
-/// Starts the match `one`, with its primary on host-3 and its backup on host-2.
-async fn start_cluster() -> (LocalEtcd, TestCluster, Player) {
+async fn start_etcd() -> LocalEtcd {
     let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
-    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
-    let url = etcd.get_endpoints().remove(0);
-    let cluster = TestCluster::start_cluster(&format!(
-        "--hosts 3 --gateways 0 --failure-timeout 1s --etcd {url}"
-    ));
+    LocalEtcd::start_cluster(options).await.unwrap()
+}
+
+pub fn build_request_counter(cluster: &TestCluster) {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/request_counter.c");
     compile_source(&source, &[], &cluster.get_path("request_counter")).unwrap();
-    cluster.run_command("match start --name one --udp 7000 --primary-host host-3 --backup-host host-2 -- ./request_counter");
-    let mut player = Player::join_match(&cluster, "one");
+}
+
+pub async fn start_hosts(host_count: usize) -> (LocalEtcd, TestCluster) {
+    let etcd = start_etcd().await;
+    let url = etcd.get_endpoints().remove(0);
+    let cluster = TestCluster::start_cluster(&format!(
+        "--hosts {host_count} --gateways 0 --failure-timeout 1s --etcd {url}"
+    ));
+    build_request_counter(&cluster);
+    (etcd, cluster)
+}
+
+/// Starts a match with its primary on host-3 and its backup on host-2.
+fn start_match(cluster: &TestCluster, name: &str) -> Player {
+    cluster.run_command(&format!(
+        "match start --name {name} --udp 7000 --primary-host host-3 --backup-host host-2 -- ./request_counter"
+    ));
+    let mut player = Player::join_match(cluster, name);
     player.increment_count();
+    player
+}
+
+async fn start_cluster(host_count: usize) -> (LocalEtcd, TestCluster, Player) {
+    let (etcd, cluster) = start_hosts(host_count).await;
+    let player = start_match(&cluster, "one");
     (etcd, cluster, player)
+}
+
+/// Waits until the record of the match `name` is active in `generation`, and satisfies `predicate`.
+async fn wait_for_record(
+    arbiter: &Arbiter,
+    name: &str,
+    generation: u64,
+    predicate: impl Fn(&MatchRecord) -> bool,
+) -> MatchRecord {
+    let read_record = async || {
+        let record = arbiter.get_record::<MatchRecord>(name).await?.context("no record")?.value;
+        let is_expected = record.epoch.get_generation() == generation && predicate(&record);
+        ensure!(record.is_active() && is_expected, "{record:?}");
+        Ok(record)
+    };
+    understudy_bench::wait::wait_until(read_record, TIMEOUT).await.unwrap()
 }
 
 /// Waits until the listing has exactly the `expected` names and states, and asserts that no listing has
@@ -104,7 +147,7 @@ fn request_page(cluster: &TestCluster, path: &str) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_match_plays_on_and_fails_over_after_a_new_etcd_cluster_is_adopted() {
-    let (mut etcd, cluster, mut player) = start_cluster().await;
+    let (mut etcd, cluster, mut player) = start_cluster(3).await;
     cluster.start_match("over", "--primary-host host-1");
     stop_match(&cluster, "over");
     etcd.add_flags(&["--initial-cluster-token=new"]);
@@ -130,7 +173,7 @@ async fn a_match_plays_on_and_fails_over_after_a_new_etcd_cluster_is_adopted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confirms() {
-    let (mut etcd, cluster, mut player) = start_cluster().await;
+    let (mut etcd, cluster, mut player) = start_cluster(3).await;
     cluster.start_match("over", "--primary-host host-1");
     cluster.start_match("removed", "");
     let backup = TempDir::new().unwrap();
@@ -143,7 +186,7 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
     let members = [get_text(&before["primary"]), get_text(&before["backup"])];
     assert!(members.contains(&"host-1") && members.contains(&"host-2"), "{before}");
 
-    // The member on host-1 cannot know whether the other one has won an epoch among the lost writes.
+    // The other two members cannot know whether this one has won an epoch among the lost writes.
     etcd.kill_member(0).unwrap();
     cluster.signal_host("host-2", Signal::KILL);
     etcd.replace_data(Some(backup.path())).await.unwrap();
@@ -156,10 +199,8 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
     assert!(request_page(&cluster, "/metrics").contains("understudy_unrecorded_members 1\n"));
 
     let decisions = cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
-    assert_eq!(
-        decisions,
-        format!("one continues from epoch {}\nremoved is over\n", before["epoch"])
-    );
+    let epoch = before["epoch"].as_u64().unwrap() + (2 << 28);
+    assert_eq!(decisions, format!("one continues from epoch {epoch}\nremoved is over\n"));
     player.increment_count();
     wait_for_listing(&cluster, &[["one", "protected"], ["over", "ended"], ["removed", "lost"]]);
     cluster.run_command("match files over --output-dir files");
@@ -168,7 +209,7 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
 
 #[tokio::test(flavor = "multi_thread")]
 async fn ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter() {
-    let (mut etcd, cluster, _) = start_cluster().await;
+    let (mut etcd, cluster, _) = start_cluster(3).await;
     cluster.start_match("earlier", "--primary-host host-1");
     let backup = TempDir::new().unwrap();
     etcd.back_up_data(backup.path()).await.unwrap();
@@ -180,4 +221,163 @@ async fn ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter
     wait_for_listing(&cluster, &[["earlier", "ended"], ["later", "ended"], ["one", "lost"]]);
     assert!(cluster.run_command("match logs later").ends_with("end\n"));
     cluster.run_command("match files earlier --output-dir files");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_primary_restores_its_record_after_a_rollback_and_on_empty_disks_and_is_then_replaced() {
+    let (mut etcd, cluster, mut player) = start_cluster(4).await;
+    let arbiter = cluster.connect_arbiter().await;
+    let backup = TempDir::new().unwrap();
+    etcd.back_up_data(backup.path()).await.unwrap();
+    // The takeover is among the lost writes, and its deposed primary misses the rollback.
+    cluster.signal_host("host-3", Signal::STOP);
+    player.increment_count();
+    let lost = wait_for_record(&arbiter, "one", 0, |it| it.primary.host.name != "host-3").await;
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let restored = wait_for_record(&arbiter, "one", 1, |_| true).await;
+    assert_eq!(restored.primary, lost.primary);
+    player.increment_count();
+    cluster.signal_host("host-3", Signal::CONT);
+    player.increment_count();
+
+    etcd.replace_data(None).await.unwrap();
+    let restored = wait_for_record(&arbiter, "one", 2, |_| true).await;
+    cluster.signal_host(&restored.primary.host.name, Signal::KILL);
+    player.increment_count();
+    wait_for_record(&arbiter, "one", 2, |it| it.epoch > restored.epoch).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_matches_of_the_shard_that_has_lost_its_data_start_a_generation() {
+    let ((_root, cluster), mut shard) = tokio::join!(start_hosts(4), start_etcd());
+    let url = shard.get_endpoints().remove(0);
+    cluster.run_command(&format!("cluster add-shard {AGENT_CONFIG} --etcd {url}"));
+    let arbiter = cluster.connect_arbiter().await;
+    // Once the agents know the new shard, it receives every second match on average.
+    let mut matches = [None, None];
+    for index in 0..120 {
+        let name = format!("match-{index}");
+        let player = start_match(&cluster, &name);
+        let record = wait_for_record(&arbiter, &name, 0, |_| true).await;
+        matches[usize::from(record.descriptor.arbiter_shard)] = Some((name, player));
+        if matches.iter().all(Option::is_some) {
+            break;
+        }
+    }
+    let mut matches = matches.map(|it| it.expect("one shard has received no match"));
+
+    shard.replace_data(None).await.unwrap();
+    wait_for_record(&arbiter, &matches[1].0, 1, |_| true).await;
+    cluster.signal_host("host-3", Signal::KILL);
+    for (generation, (name, player)) in (0..).zip(&mut matches) {
+        player.increment_count();
+        wait_for_record(&arbiter, name, generation, |it| it.primary.host.name != "host-3").await;
+    }
+}
+
+/// Relays connections to `address` while `is_connected` holds. Returns the URL of the relay.
+async fn start_relay(address: String, is_connected: watch::Receiver<bool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (address, mut is_connected) = (address.clone(), is_connected.clone());
+            let relay_bytes = async move {
+                copy_bidirectional(&mut client, &mut TcpStream::connect(address).await?).await
+            };
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_connected.wait_for(|it| !it) => {}
+                    _ = relay_bytes => {}
+                }
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_follower_that_reaches_the_emptied_arbiter_keeps_the_name_of_its_match() {
+    let (mut etcd, cluster) = start_hosts(4).await;
+    let (url, connection) = (etcd.get_endpoints().remove(0), watch::Sender::new(true));
+    let relay_url = start_relay(url.replace("http://", ""), connection.subscribe()).await;
+    let [_backup, primary, _follower] = ["host-2", "host-3", "host-4"].map(|host| {
+        let path = cluster.get_path(format!("cluster/hosts/{host}/agent.toml"));
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, config.replace(&url, &relay_url)).unwrap();
+        ChildAgent::replace_agent(&cluster, host)
+    });
+    let mut player = start_match(&cluster, "one");
+    let arbiter = cluster.connect_arbiter().await;
+    let before = wait_for_record(&arbiter, "one", 0, |it| it.list_members().count() == 4).await;
+
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.truncate(1);
+    config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();
+
+    etcd.kill_member(0).unwrap();
+    connection.send_replace(false);
+    etcd.replace_data(None).await.unwrap();
+    wait_for_listing(&cluster, &[["one", "unverified"]]);
+    cluster.expect_failure("match start --name one --udp 1 -- ./counter", "is taken");
+    player.increment_count();
+
+    connection.send_replace(true);
+    wait_for_record(&arbiter, "one", 1, |it| it.descriptor == before.descriptor).await;
+    primary.send_signal(Signal::KILL);
+    player.increment_count();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn match_whose_name_is_taken_after_a_data_loss_plays_on_and_is_restored_once_that_is_free() {
+    let (mut etcd, cluster) = start_hosts(4).await;
+    let (url, connection) = (etcd.get_endpoints().remove(0), watch::Sender::new(true));
+    let relay_url = start_relay(url.replace("http://", ""), connection.subscribe()).await;
+    let [_backup, primary] = ["host-2", "host-3"].map(|host| {
+        let path = cluster.get_path(format!("cluster/hosts/{host}/agent.toml"));
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, config.replace(&url, &relay_url)).unwrap();
+        ChildAgent::replace_agent(&cluster, host)
+    });
+    let create_start = |primary_host: &str, backup_host: &str| {
+        cluster.create_command(&format!(
+            "match start --name one --udp 7000 --copies 2 --primary-host {primary_host} \
+             --backup-host {backup_host} -- ./request_counter"
+        ))
+    };
+    expect_success(&mut create_start("host-3", "host-2"));
+    let mut player = Player::join_match(&cluster, "one");
+    player.increment_count();
+    let arbiter = cluster.connect_arbiter().await;
+    let before = wait_for_record(&arbiter, "one", 0, |_| true).await;
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.truncate(1);
+    config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();
+
+    etcd.kill_member(0).unwrap();
+    connection.send_replace(false);
+    etcd.replace_data(None).await.unwrap();
+    wait_until(|| create_start("host-1", "host-4").output().unwrap().status.success(), TIMEOUT);
+    let namesake =
+        wait_for_record(&arbiter, "one", 0, |it| it.descriptor != before.descriptor).await;
+
+    connection.send_replace(true);
+    let is_listed = |host: &str| {
+        cluster.list_items("host list").iter().any(|it| it["name"] == host && it["state"] == "up")
+    };
+    wait_until(|| is_listed("host-2") && is_listed("host-3"), TIMEOUT);
+    player.increment_count();
+    assert_eq!(cluster.get_match("one")["id"], namesake.descriptor.id.to_string());
+
+    cluster.run_command("match stop one");
+    cluster.run_command("match remove one");
+    let read_record = async || {
+        let record = arbiter.get_record::<MatchRecord>("one").await?.context("no record")?.value;
+        ensure!(record.is_active() && record.descriptor == before.descriptor, "{record:?}");
+        Ok(())
+    };
+    understudy_bench::wait::wait_until(read_record, TIMEOUT).await.unwrap();
+    primary.send_signal(Signal::KILL);
+    player.increment_count();
 }

@@ -1,10 +1,10 @@
 //! A match whose primary's host has lost the arbiter still obeys commands through other agents.
 
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process_group};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::net::{UnixListener, UnixStream};
@@ -108,9 +108,7 @@ fn an_agent_without_the_arbiter_exits_once_its_members_are_replaced() {
     }
 }
 
-/// A known failure; see `journal/bugs/ZO7-exit-without-etcd.md`.
 #[test]
-#[should_panic(expected = "the members of the ended matches wait for the arbiter")]
 fn an_agent_without_the_arbiter_exits_once_its_matches_have_ended() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s --drain-timeout 1s");
     let (mut agent, relay) = restart_behind_relay(&cluster);
@@ -123,11 +121,6 @@ fn an_agent_without_the_arbiter_exits_once_its_matches_have_ended() {
         assert_eq!(cluster.read_json(&format!("match stop {name}"))["exit_status"]["exited"], 7);
     }
     agent.send_signal(Signal::TERM);
-    let deadline = Instant::now() + TIMEOUT;
-    while !agent.read_log().contains("replica removed") {
-        assert!(Instant::now() < deadline, "the members of the ended matches wait for the arbiter");
-        std::thread::sleep(Duration::from_millis(100));
-    }
     agent.wait_for_exit();
     for name in ["one", "two"] {
         assert!(cluster.run_command(&format!("match logs {name}")).ends_with("end\n"));
@@ -135,9 +128,9 @@ fn an_agent_without_the_arbiter_exits_once_its_matches_have_ended() {
 }
 
 #[test]
-fn a_stopping_agent_without_the_arbiter_keeps_the_final_output_of_its_backup() {
-    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s --drain-timeout 10m");
-    let (agent, relay) = restart_behind_relay(&cluster);
+fn a_stopping_agent_without_the_arbiter_keeps_the_final_results_of_its_backup() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s --drain-timeout 1s");
+    let (mut agent, relay) = restart_behind_relay(&cluster);
     cluster.start_match("one", "--primary-host host-2 --backup-host host-3");
     // No host is left to which the backup could move.
     cluster.run_command("host drain host-1");
@@ -146,21 +139,24 @@ fn a_stopping_agent_without_the_arbiter_keeps_the_final_output_of_its_backup() {
     assert!(cluster.run_command("match logs one").ends_with("end\n"));
     cluster.signal_host("host-2", Signal::KILL);
     agent.send_signal(Signal::TERM);
-    // The partition must outlast the 10 s after which a replaced member retires.
-    std::thread::sleep(Duration::from_secs(20));
-    assert!(!agent.read_log().contains("replica removed"), "the backup has retired");
-    let _relay = start_relay(&cluster);
-    let read_logs = || cluster.create_command("match logs one").output().unwrap().stdout;
-    wait_until(|| read_logs().ends_with(b"end\n"), TIMEOUT);
+    agent.wait_for_exit();
+    // Only host-3 has the results afterwards.
+    for host in ["host-1", "host-2"] {
+        let _ = kill_process_group(cluster.read_agent_pid(host), Signal::KILL);
+        fs::remove_dir_all(cluster.get_path(format!("cluster/hosts/{host}"))).unwrap();
+    }
+    cluster.restart_dead_agents();
+    assert!(cluster.run_command("match logs one").ends_with("end\n"));
+    crate::results::assert_final_files(&cluster);
 }
 
 #[test]
 fn refuses_a_migration_to_a_host_without_the_arbiter() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
     let (_agent, relay) = restart_behind_relay(&cluster);
-    cluster.start_match("one", "--primary-host host-1 --backup-host host-3");
+    cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-3");
     drop(relay);
-    // The move shows that host-1 has detected the isolation. The spare can then be on host-3.
+    // The move shows that host-1 has detected the isolation.
     wait_until(|| cluster.get_match("one")["backup"] == "host-2", TIMEOUT);
     wait_until(|| cluster.get_match("one")["state"] == "protected", TIMEOUT);
     let output =
@@ -235,7 +231,7 @@ async fn a_start_through_an_agent_that_hears_no_other_goes_to_the_next_agent() {
 #[tokio::test]
 async fn an_agent_that_hears_another_but_no_member_lets_the_client_retry_a_signal() {
     let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
-    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-2");
     let arbiter = cluster.connect_arbiter().await;
     // A stopped host with a liveness record looks like one in another partition.
     let hosts = ["host-1", "host-2"];

@@ -40,7 +40,7 @@ async fn refuses_to_pair_hosts_of_different_classes() {
 #[tokio::test]
 async fn a_drain_gives_no_copy_to_a_host_of_the_previous_release() {
     let cluster = TestCluster::start_cluster("--hosts 3");
-    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 2"));
     cluster.run_command("match stop one");
     wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
     let arbiter = cluster.connect_arbiter().await;

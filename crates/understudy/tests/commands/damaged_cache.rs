@@ -46,7 +46,7 @@ fn new_replicas_read_the_right_content_after_damage_on_every_host() {
 
         start_match("two");
         kill_hosts(&cluster, &["host-1"]);
-        wait_until(|| cluster.get_match("two")["backup"] == "host-3", TIMEOUT);
+        cluster.wait_until_moved("two", "host-1");
         cluster.run_command(&format!("match signal two {}", Signal::USR1.as_raw()));
         wait_until(|| cluster.run_command("match logs two").ends_with('\n'), TIMEOUT);
         assert_eq!(cluster.run_command("match logs two").trim(), RULES);

@@ -63,17 +63,18 @@ fn results_are_served_only_once_two_disks_have_synced_them() {
     cluster.start_match("one", MEMBER_OPTIONS);
     wait_until(|| cluster.run_command("match logs one").contains("\n10\n"), TIMEOUT);
     let obstacle = break_directory(&cluster, "host-1");
-    let (output, directory) =
-        (cluster.run_command("match logs one"), get_match_directory(&cluster, "host-2"));
+    let read_saved_output = || {
+        String::from_utf8(cluster.create_command("match logs one").output().unwrap().stdout)
+            .unwrap()
+    };
+    let (output, directory) = (read_saved_output(), get_match_directory(&cluster, "host-2"));
     assert!(output.contains("\n10\n"));
     wait_until(|| read_stream(&directory, Stream::Console).len() > output.len() + 200, TIMEOUT);
     let read_errors = |arguments| {
         String::from_utf8(cluster.create_command(arguments).output().unwrap().stderr).unwrap()
     };
-    assert_eq!(cluster.run_command("match logs one"), output);
-    assert!(
-        read_errors("match logs one").contains(&format!("output from offset {} to", output.len()))
-    );
+    assert_eq!(read_saved_output(), output);
+    cluster.expect_failure("match logs one", &format!("output from offset {} to", output.len()));
     cluster.expect_failure("match recording one --output live", "is not saved from offset");
     assert!(read_errors("match stop one").contains("the results are not saved yet"));
     cluster.expect_failure("match logs one", &format!("is not saved from offset {}", output.len()));
@@ -103,7 +104,7 @@ fn results_outlast_a_fault_of_all_disks() {
 async fn other_hosts_copy_final_files_that_the_disks_of_members_refuse() {
     for hosts in [&["host-2"][..], &["host-1", "host-2"]] {
         let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
-        cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+        cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-2");
         hosts.iter().for_each(|host| drop(break_directory(&cluster, host)));
         cluster.run_command("match stop one");
         assert_eq!(wait_for_manifest(&cluster).await.copy_hosts.len(), hosts.len());
@@ -187,7 +188,7 @@ fn results_outlive_the_disks_of_both_members_that_fail_one_after_the_other() {
 #[test]
 fn a_third_host_takes_the_copy_of_a_holder_that_stays_down() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
-    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 2"));
     cluster.run_command("match stop one");
     wait_for_copy(&cluster, "host-2");
     kill_hosts(&cluster, &["host-1"]);
@@ -299,7 +300,7 @@ fn the_results_of_members_in_one_rack_outlive_that_rack() {
     let names: Vec<_> = rack_hosts.iter().map(|host| get_text(&host["name"])).collect();
     cluster.start_match(
         "one",
-        &format!("--record --primary-host {} --backup-host {}", names[0], names[1]),
+        &format!("--record --copies 2 --primary-host {} --backup-host {}", names[0], names[1]),
     );
     cluster.run_command("match stop one");
     let has_copy = |host: &&serde_json::Value| {

@@ -18,11 +18,11 @@ use crate::support::{TIMEOUT, TestCluster};
 
 /// Returns a cluster in which only host-2, which has the backup, can store the results of `one`.
 fn start_with_single_copy() -> TestCluster {
-    add_match_with_single_copy(TestCluster::start_cluster("--hosts 3"))
+    add_match_with_single_copy(TestCluster::start_cluster("--hosts 3"), 3)
 }
 
-fn add_match_with_single_copy(cluster: TestCluster) -> TestCluster {
-    cluster.start_match("one", MEMBER_OPTIONS);
+fn add_match_with_single_copy(cluster: TestCluster, copy_count: usize) -> TestCluster {
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies {copy_count}"));
     break_directory(&cluster, "host-1");
     break_directory(&cluster, "host-3");
     wait_for_stored_line(&cluster, "host-2", "\n100\n");
@@ -67,7 +67,8 @@ fn a_drain_fails_until_a_member_has_stored_the_output_of_a_running_match() {
 
 #[test]
 fn a_former_member_hands_over_the_output_of_a_match_that_has_ended_since() {
-    let cluster = start_with_single_copy();
+    // With a third member, the migration would be an exchange that keeps host-2.
+    let cluster = add_match_with_single_copy(TestCluster::start_cluster("--hosts 3"), 2);
     cluster.run_command("match migrate one --from host-2");
     cluster.run_command("match stop one");
     cluster.expect_failure("host drain host-2", "File exists");
@@ -81,7 +82,7 @@ fn a_former_member_hands_over_the_output_of_a_match_that_has_ended_since() {
 #[test]
 fn a_former_member_keeps_an_expired_copy_until_both_members_have_its_bytes() {
     let cluster =
-        add_match_with_single_copy(TestCluster::start_cluster("--hosts 3 --retention 1s"));
+        add_match_with_single_copy(TestCluster::start_cluster("--hosts 3 --retention 1s"), 3);
     cluster.expect_failure("host drain host-2", "File exists");
     let directory = get_match_directory(&cluster, "host-2");
     let expired_path = directory.with_file_name("0123456789abcdef");
@@ -101,7 +102,7 @@ fn a_former_member_keeps_an_expired_copy_until_both_members_have_its_bytes() {
 #[test]
 fn a_download_asks_a_former_member_that_the_status_no_longer_names() {
     let cluster = TestCluster::start_cluster("--hosts 4");
-    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 2"));
     for host in ["host-1", "host-3", "host-4"] {
         break_directory(&cluster, host);
     }
@@ -227,7 +228,7 @@ async fn a_drain_copies_the_only_files_first_although_a_later_page_lists_them() 
     // As many as a drain copies at once.
     let held_names = ["z0", "z1", "z2", "z3"];
     for name in held_names {
-        cluster.start_match(name, MEMBER_OPTIONS);
+        cluster.start_match(name, &format!("{MEMBER_OPTIONS} --copies 2"));
         cluster.run_command(&format!("match stop {name}"));
     }
     let arbiter = cluster.connect_arbiter().await;

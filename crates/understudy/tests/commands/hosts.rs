@@ -5,8 +5,9 @@ use std::{fs, thread};
 
 use rustix::process::{Signal, kill_process};
 use understudy_protocol::records::HostRecord;
-use understudy_testing::wait_until;
+use understudy_testing::{enter_network_namespace, wait_until};
 
+use crate::migrations::start_blocked_move;
 use crate::support::{TIMEOUT, TestCluster, is_process_alive};
 
 #[test]
@@ -44,15 +45,15 @@ fn explains_a_drain_that_times_out() {
 
 #[test]
 fn withdraws_a_rebalancing_move_whose_target_fails() {
-    // The other hosts keep choosing a stopped host for over half of this timeout.
+    if !enter_network_namespace() {
+        return;
+    }
     let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 10s");
-    cluster.run_command("host cordon host-4");
     let names: Vec<_> = (0..24).map(|index| format!("match-{index}")).collect();
-    names.iter().for_each(|name| drop(cluster.start_match(name, "")));
-    cluster.run_command("host uncordon host-4");
-    let is_move_target =
-        || cluster.list_items("match list").iter().any(|summary| summary["backup"] == "host-4");
-    wait_until(is_move_target, TIMEOUT);
+    cluster.start_match(&names[0], "--copies 3 --backup-host host-4");
+    cluster.run_command("host cordon host-4");
+    names[1..].iter().for_each(|name| drop(cluster.start_match(name, "--copies 3")));
+    start_blocked_move(&cluster, "host-4");
 
     cluster.signal_host("host-4", Signal::STOP);
     let has_withdrawal = |host: &str| {

@@ -11,7 +11,8 @@ use understudy_testing::{assert_success, expect_success, wait_until, wait_until_
 use crate::api::{create_curl_command, load_admin_config};
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
-const MEMBER_OPTIONS: &str = "--primary-host host-1 --backup-host host-2";
+/// The two hosts are all members.
+const MEMBER_OPTIONS: &str = "--copies 2 --primary-host host-1 --backup-host host-2";
 
 fn kill_members(cluster: &TestCluster) {
     let hosts = ["host-1", "host-2"];
@@ -20,6 +21,22 @@ fn kill_members(cluster: &TestCluster) {
         hosts.iter().for_each(|host| cluster.signal_host(host, signal));
     }
     wait_until(|| !pids.into_iter().any(is_process_alive), TIMEOUT);
+}
+
+#[test]
+fn the_download_of_a_recording_that_no_host_has_saved_fails() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --record"));
+    kill_members(&cluster);
+    for host in ["host-1", "host-2"] {
+        let directory = cluster.get_path(format!("cluster/hosts/{host}/state/results"));
+        fs::remove_dir_all(directory).unwrap();
+    }
+    cluster.restart_dead_agents();
+    wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
+    cluster.run_command("match stop one");
+    cluster.expect_failure("match recording one --output recording", "no host has saved any part");
+    assert!(!cluster.get_path("recording").exists());
 }
 
 #[tokio::test]
@@ -50,7 +67,7 @@ async fn a_stop_sends_sigkill_after_its_match_was_listed_as_lost_and_has_resumed
     const ABSENCE_DURATION: Duration = Duration::from_secs(3);
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 1s");
     let hosts = ["host-2", "host-3"];
-    let options = "--udp 7000 --primary-host host-2 --backup-host host-3";
+    let options = "--udp 7000 --copies 2 --primary-host host-2 --backup-host host-3";
     cluster.run_command(&format!("match start --name one {options} -- ./counter reporting"));
     let arbiter = cluster.connect_arbiter().await;
     let token = load_admin_config(&cluster).token;
@@ -104,7 +121,8 @@ fn a_member_without_a_process_records_the_loss_once_the_other_host_is_removed() 
 }
 
 /// Waits until the metrics of host-1 have `line`.
-fn wait_for_metric(cluster: &TestCluster, line: &str) {
+#[track_caller]
+pub fn wait_for_metric(cluster: &TestCluster, line: &str) {
     let read_metrics = || expect_success(&mut create_curl_command(cluster, "GET /metrics", ""));
     wait_until(|| read_metrics().lines().any(|it| it == line), 2 * TIMEOUT);
 }
@@ -112,7 +130,7 @@ fn wait_for_metric(cluster: &TestCluster, line: &str) {
 #[test]
 fn a_metric_counts_a_loss_that_is_not_recorded() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
-    cluster.start_match("one", "--primary-host host-2 --backup-host host-3");
+    cluster.start_match("one", "--copies 2 --primary-host host-2 --backup-host host-3");
     for host in ["host-2", "host-3"] {
         cluster.signal_host(host, Signal::STOP);
     }
@@ -178,7 +196,9 @@ fn keeps_the_output_of_a_lost_match_until_its_loss_is_recorded_and_has_expired()
 #[test]
 fn a_drain_does_not_wait_for_the_lifetime_of_an_abandoned_spare() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
-    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare pages"));
+    let directory = crate::results::get_match_directory(&cluster, "host-3");
+    wait_until(|| !crate::stored_results::list_files(&directory, "console").is_empty(), TIMEOUT);
     kill_members(&cluster);
     cluster.expect_failure(
         "host drain host-3 --timeout 45s",

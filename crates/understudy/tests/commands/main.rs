@@ -1,15 +1,17 @@
 //! The operator commands and the API, run as a user runs them, against real clusters.
 
 mod aborted_results;
+mod agones;
 mod api;
 mod api_limits;
 mod arbiter_data_loss;
 mod arbiter_partition;
-mod browser;
 mod classes;
 mod cluster;
 mod configuration;
+mod copy_counts;
 mod damaged_cache;
+mod damaged_files;
 mod damaged_primary;
 mod damaged_results;
 mod download_limits;
@@ -22,8 +24,10 @@ mod losses;
 mod matches;
 mod migrations;
 mod placement;
+mod pools;
 mod read_paths;
 mod results;
+mod scoped_tokens;
 mod second_spares;
 mod shards;
 mod shutdown;

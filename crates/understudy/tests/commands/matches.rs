@@ -262,6 +262,15 @@ fn migrates_either_member() {
     assert_eq!(migrate_member("--from host-4 --to host-3"), "host-2 host-3");
     assert_eq!(migrate_member("--from host-4 --to host-3"), "host-2 host-3");
     cluster.expect_failure("match migrate one --to host-3", "already holds a member");
-    cluster.expect_failure("match migrate one --from host-4 --to host-1", "on host-2 and host-3");
+    cluster.expect_failure("match migrate one --from host-4 --to host-1", "already holds a member");
     wait_until(|| cluster.run_command("match show one").contains("migration"), TIMEOUT);
+
+    // A host that is no member can take the third or fourth one.
+    cluster.run_command("cluster up --state-dir cluster --hosts 5");
+    cluster.expect_failure("match migrate one --from host-5", "its members are on host-2, host-3");
+    for _ in 0..2 {
+        assert_eq!(migrate_member("--from host-4 --to host-5"), "host-2 host-3");
+        let members = cluster.get_match("one")["members"].to_string();
+        assert!(members.contains("host-5") && !members.contains("host-4"), "{members}");
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
+use serde_json::json;
 use understudy_operator::AgentConfig;
 use understudy_testing::{enter_network_namespace, expect_success, wait_until};
 
@@ -36,8 +37,9 @@ fn fails_if_a_repair_returns_the_member_to_its_host() {
 
 #[test]
 fn fails_if_no_migration_has_moved_the_member() {
-    let cluster = TestCluster::start_cluster("--hosts 4");
-    cluster.start_match("one", MEMBER_OPTIONS);
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
     cluster.expect_failure("match migrate one --from host-4", "has no member on host host-4");
     cluster.signal_host("host-1", Signal::KILL);
     cluster.wait_until_moved("one", "host-1");
@@ -51,7 +53,7 @@ fn continues_when_another_request_for_the_member_is_withdrawn() {
     cluster.start_match("one", MEMBER_OPTIONS);
     cluster.signal_host("host-3", Signal::STOP);
     thread::scope(|scope| {
-        let migration = scope.spawn(|| cluster.run_command("match migrate one"));
+        let migration = scope.spawn(|| cluster.run_command("match migrate one --from host-1"));
         let drain = scope.spawn(|| cluster.expect_failure("host drain host-1", "uncordoned"));
         wait_until(|| cluster.get_host_state("host-1") == "cordoned", TIMEOUT);
         thread::sleep(REQUEST_DELAY);
@@ -60,6 +62,19 @@ fn continues_when_another_request_for_the_member_is_withdrawn() {
         cluster.signal_host("host-3", Signal::CONT);
         wait_until(|| migration.is_finished(), TIMEOUT / 2);
     });
+}
+
+#[test]
+fn moves_the_member_to_a_free_host_or_else_exchanges_it_with_the_spare() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));
+    let migrate =
+        |options| cluster.read_json(&format!("match migrate one {options}"))["members"].take();
+    assert_eq!(migrate(""), json!(["host-2", "host-3", "host-1"]));
+    assert_eq!(migrate("--from host-3 --to host-1"), json!(["host-2", "host-1", "host-3"]));
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
+    assert_eq!(migrate("--to host-4"), json!(["host-1", "host-4", "host-3"]));
+    assert_eq!(migrate("--from host-3"), json!(["host-1", "host-4", "host-2"]));
 }
 
 #[test]
@@ -78,15 +93,32 @@ fn a_move_of_the_backup_to_an_unavailable_target_yields_to_a_drain_of_the_primar
     cluster.start_match("one", MEMBER_OPTIONS);
     cluster.run_command("cluster up --state-dir cluster --hosts 4");
     cluster.signal_host("host-4", Signal::STOP);
-    // The drain cannot finish before the request has arrived.
+    // The backup is then the only member that can take over.
     cluster.signal_host("host-3", Signal::STOP);
     thread::scope(|scope| {
-        scope.spawn(|| cluster.run_command("host drain host-1 --timeout 120s"));
+        scope.spawn(|| {
+            thread::sleep(REQUEST_DELAY);
+            cluster.run_command("host drain host-1 --timeout 120s")
+        });
         cluster.expect_failure("match migrate one --from host-2 --to host-4", "takes precedence");
         for host in ["host-3", "host-4"] {
             cluster.signal_host(host, Signal::CONT);
         }
     });
+}
+
+/// Uncordons `host`, and returns once the rebalancer sends it a copy. Its links open, but no copy completes.
+pub fn start_blocked_move(cluster: &TestCluster, host: &str) {
+    let config =
+        AgentConfig::load_file(cluster.get_path(format!("cluster/hosts/{host}/agent.toml")));
+    let port = config.unwrap().peer_address.port();
+    let run_nft = |command: &str| expect_success(Command::new("nft").arg(command));
+    run_nft(&format!(
+        "add table ip copies; add chain ip copies input {{ type filter hook input priority 0; }}; \
+         add rule ip copies input tcp dport {port} meta length > 8000 counter drop"
+    ));
+    cluster.run_command(&format!("host uncordon {host}"));
+    wait_until(|| !run_nft("list table ip copies").contains("packets 0 "), 3 * TIMEOUT);
 }
 
 #[test]
@@ -100,16 +132,7 @@ fn the_rebalancer_withdraws_a_move_whose_target_is_drained() {
     for index in 0..12 {
         cluster.start_match(&format!("match-{index}"), "");
     }
-    // A link to host-4 opens, but no copy completes.
-    let config = AgentConfig::load_file(cluster.get_path("cluster/hosts/host-4/agent.toml"));
-    let port = config.unwrap().peer_address.port();
-    let run_nft = |command: &str| expect_success(Command::new("nft").arg(command));
-    run_nft(&format!(
-        "add table ip copies; add chain ip copies input {{ type filter hook input priority 0; }}; \
-         add rule ip copies input tcp dport {port} meta length > 8000 counter drop"
-    ));
-    cluster.run_command("host uncordon host-4");
-    wait_until(|| !run_nft("list table ip copies").contains("packets 0 "), 3 * TIMEOUT);
+    start_blocked_move(&cluster, "host-4");
     cluster.run_command("host drain host-4");
     let has_withdrawn = |number| {
         let path = cluster.get_path(format!("cluster/hosts/host-{number}/agent.log"));

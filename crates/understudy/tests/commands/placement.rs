@@ -155,11 +155,11 @@ fn a_repair_that_finds_no_free_memory_ends_the_spare_of_another_match() {
 fn a_backup_is_replaced_on_its_own_host_at_memory_capacity() {
     let cluster = TestCluster::start_cluster("--hosts 2 --memory-capacity 100MiB");
     cluster.start_match("one", &format!("--memory 100MiB {PINNED_HOSTS}"));
-    cluster.signal_process("host-2", Signal::STOP);
-    let is_repaired = || {
-        let details = cluster.get_match("one");
-        details["state"] == "protected" && details["epoch"].as_u64() > Some(1)
-    };
+    let stopped_pid = cluster.signal_process("host-2", Signal::STOP);
+    let read_step = || cluster.list_items("host replicas host-2").first()?["step"].as_u64();
+    wait_until(|| !is_process_alive(stopped_pid) && read_step().is_some(), TIMEOUT);
+    let step = read_step();
+    let is_repaired = || read_step() > step && cluster.get_match("one")["state"] == "protected";
     wait_until(is_repaired, TIMEOUT);
     let is_within_capacity = |host: &Value| host["memory_reserved_bytes"] == 100 << 20;
     wait_until(|| cluster.list_items("host list").iter().all(is_within_capacity), TIMEOUT);

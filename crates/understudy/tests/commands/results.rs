@@ -1,20 +1,19 @@
 //! The output, the files and the recording of a match are served whole, or not at all.
 
-use std::cell::OnceCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Signal, kill_process, kill_process_group};
 use understudy_operator::client::transport::{ApiRequest, Transport, read_body};
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_protocol::records::MatchRecord;
 use understudy_results::{Store, Stream};
 use understudy_testing::{expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
 use crate::matches::assert_complete_output;
-use crate::stored_results::{read_stream, remove_files, retain_ranges, wait_for_copy};
+use crate::stored_results::{read_stream, retain_ranges, wait_for_copy};
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
 pub const MEMBER_OPTIONS: &str = "--record --primary-host host-1 --backup-host host-2";
@@ -140,80 +139,63 @@ fn a_drain_replaces_the_files_of_a_discarded_exit() {
     assert_complete_results(&cluster);
 }
 
-#[test]
-fn a_lost_match_has_the_output_of_its_spare() {
-    let cluster = TestCluster::start_cluster("--hosts 3");
-    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
-    let [first, second, spare] =
-        ["host-1", "host-2", "host-3"].map(|host| get_match_directory(&cluster, host));
-    let read_copy = |stream| read_stream(&spare, stream);
-    wait_until(
-        || read_copy(Stream::Console).len() > 100 && cluster.get_match("one")["spare"] == "host-3",
-        TIMEOUT,
-    );
-    let [output, recording] = Stream::ALL.map(read_copy);
-    kill_hosts(&cluster, &["host-1", "host-2"]);
-    [first, second].iter().for_each(|directory| retain_ranges(directory, &[0..10, 10..20]));
-    cluster.signal_host("host-3", Signal::STOP);
+/// Returns a cluster with the match `one`, the host of its last member, and the streams that this host stores.
+fn start_with_four_members() -> (TestCluster, String, [Vec<u8>; 2]) {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
+    let host = get_text(&cluster.start_match("one", MEMBER_OPTIONS)["members"][3]).to_owned();
+    let directory = get_match_directory(&cluster, &host);
+    wait_until(|| read_stream(&directory, Stream::Console).len() > 100, TIMEOUT);
+    let streams = Stream::ALL.map(|stream| read_stream(&directory, stream));
+    (cluster, host, streams)
+}
+
+/// Restarts all of four hosts except `survivor` with only the start of their streams, and waits for the
+/// recorded loss.
+fn truncate_other_copies(cluster: &TestCluster, survivor: &str, survivor_signal: Signal) {
+    let mut hosts = vec!["host-1", "host-2", "host-3", "host-4"];
+    hosts.retain(|host| *host != survivor);
+    let directories: Vec<_> = hosts.iter().map(|host| get_match_directory(cluster, host)).collect();
+    kill_hosts(cluster, &hosts);
+    directories.iter().for_each(|directory| retain_ranges(directory, &[0..10, 10..20]));
+    // The host of a former member may be dead already.
+    let _ = kill_process_group(cluster.read_agent_pid(survivor), survivor_signal);
     cluster.restart_dead_agents();
     wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+}
+
+#[test]
+fn a_lost_match_waits_for_the_output_of_a_paused_member() {
+    let (cluster, host, [output, recording]) = start_with_four_members();
+    truncate_other_copies(&cluster, &host, Signal::STOP);
     cluster.expect_failure("match logs one", "may continue after offset");
-    cluster.signal_host("host-3", Signal::CONT);
-    wait_until(|| cluster.get_host_state("host-3") == "up", TIMEOUT);
+    cluster.signal_host(&host, Signal::CONT);
+    wait_until(|| cluster.get_host_state(&host) == "up", TIMEOUT);
     assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
     cluster.run_command("match recording one --output one.recording");
     assert!(fs::read(cluster.get_path("one.recording")).unwrap().starts_with(&recording));
 }
 
-/// Returns a cluster with the match `one`, the host of its second spare, and output that this host stores.
-async fn start_with_second_spare() -> (TestCluster, String, Vec<u8>) {
-    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
-    cluster.start_match("one", MEMBER_OPTIONS);
-    let (arbiter, host) = (cluster.connect_arbiter().await, OnceCell::new());
-    let has_second_spare = async || {
-        let status = arbiter.get_record::<MatchStatus>("one").await.unwrap();
-        status.and_then(|it| it.value.second_spare_host).is_some_and(|name| host.set(name).is_ok())
-    };
-    wait_until_async(has_second_spare, TIMEOUT).await;
-    let host = host.into_inner().unwrap();
-    let directory = get_match_directory(&cluster, &host);
-    wait_until(|| read_stream(&directory, Stream::Console).len() > 100, TIMEOUT);
-    let output = read_stream(&directory, Stream::Console);
-    (cluster, host, output)
-}
-
-/// Restarts all of four hosts except `survivor` without their output, and waits for the recorded loss.
-fn truncate_other_copies(cluster: &TestCluster, survivor: &str) {
-    let mut hosts = vec!["host-1", "host-2", "host-3", "host-4"];
-    hosts.retain(|host| *host != survivor);
-    let directories: Vec<_> = hosts.iter().map(|host| get_match_directory(cluster, host)).collect();
-    kill_hosts(cluster, &hosts);
-    directories.iter().for_each(|directory| remove_files(directory, "console"));
-    cluster.restart_dead_agents();
-    wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
-}
-
-#[tokio::test]
-async fn a_lost_match_has_the_output_of_its_second_spare() {
-    let (cluster, host, output) = start_with_second_spare().await;
-    truncate_other_copies(&cluster, &host);
+#[test]
+fn a_lost_match_has_the_output_of_its_last_member() {
+    let (cluster, host, [output, _]) = start_with_four_members();
+    truncate_other_copies(&cluster, &host, Signal::CONT);
     assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
-    // What has been served is on a second disk.
+    // What has been served is on further disks.
     kill_hosts(&cluster, &[&host]);
     assert!(cluster.create_command("match logs one").output().unwrap().stdout.starts_with(&output));
 }
 
 #[tokio::test]
-async fn a_lost_match_has_the_output_of_a_former_spare() {
-    let (cluster, host, output) = start_with_second_spare().await;
+async fn a_lost_match_has_the_output_of_a_former_member() {
+    let (cluster, host, [output, _]) = start_with_four_members();
     kill_hosts(&cluster, &[&host]);
     let arbiter = cluster.connect_arbiter().await;
-    let is_dropped = async || {
-        let status = arbiter.get_record::<MatchStatus>("one").await.unwrap().unwrap().value;
-        status.list_spare_hosts().all(|name| *name != host)
+    let is_removed = async || {
+        let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap().value;
+        record.list_members().all(|member| member.host.name != host)
     };
-    wait_until_async(is_dropped, TIMEOUT).await;
-    truncate_other_copies(&cluster, &host);
+    wait_until_async(is_removed, TIMEOUT).await;
+    truncate_other_copies(&cluster, &host, Signal::CONT);
     assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
 }
 

@@ -137,6 +137,23 @@ fn init_writes_a_separate_etcd_cluster_for_each_shard() {
     expect_failure(&mut create_init("--etcd-shard 192.0.2.4:2379"), "must use https");
 }
 
+#[test]
+fn init_warns_if_the_fleet_has_too_few_shards() {
+    let directory = TempDir::new().unwrap();
+    let read_warnings = |indexes: std::ops::Range<u8>, options: &str| {
+        let mut line =
+            format!("cluster init --output-dir fleet --etcd http://192.0.2.1:2379 {options}");
+        line.extend(indexes.map(|index| format!(" --host h{index},rack,198.51.100.{index}")));
+        let output = create_command(directory.path(), &line).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(read_warnings(0..100, ""), "");
+    let warning = read_warnings(100..101, "");
+    assert!(warning.starts_with("warning: 101 hosts need 2 etcd clusters"), "{warning}");
+    assert_eq!(read_warnings(101..102, "--etcd-shard http://192.0.2.2:2379"), "");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_registers_in_the_etcd_cluster_that_replaces_its_own() {
     let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };

@@ -164,7 +164,10 @@ server.recv(1)";
     cluster.signal_host("host-2", Signal::KILL);
     let summary = cluster.read_json("match stop one --timeout 5s");
     assert!(summary["exit_status"]["aborted"].is_string(), "{summary}");
-    cluster.run_command("match files one --output-dir files");
+    // The hang timeout that ends the step is in CPU time, so it can outlast the wait of a download.
+    // A download that fails meanwhile must not give up the files.
+    let mut download = cluster.create_command("match files one --output-dir files");
+    wait_until(|| download.output().unwrap().status.success(), 3 * TIMEOUT);
     assert_eq!(std::fs::read(cluster.get_path("files/home/match/save.txt")).unwrap(), b"saved");
 }
 
@@ -173,7 +176,7 @@ fn a_match_that_is_stopped_or_removed_while_both_members_pause_does_not_play_on(
     // The long timeout keeps the members from suspecting each other, and so from reading the record.
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
     for name in ["stopped", "removed"] {
-        cluster.start_match(name, "--primary-host host-1 --backup-host host-2");
+        cluster.start_match(name, "--copies 2 --primary-host host-1 --backup-host host-2");
     }
     let signal_members =
         |signal| ["host-1", "host-2"].map(|host| cluster.signal_host(host, signal));

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
+use serde_json::json;
 use understudy_operator::{AgentConfig, ApiClient};
 use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
@@ -12,7 +13,7 @@ use crate::api::load_admin_config;
 use crate::results::kill_hosts;
 use crate::support::{EXECUTABLE, TIMEOUT, TestCluster};
 
-const MEMBERS: &str = "--primary-host host-1 --backup-host host-2 --spare replay";
+const MEMBERS: &str = "--primary-host host-1 --backup-host host-2 --copies 3";
 
 /// Waits for the spare on `host-3`, and then adds a host for its replacement.
 fn add_fourth_host(cluster: &TestCluster) {
@@ -21,10 +22,13 @@ fn add_fourth_host(cluster: &TestCluster) {
 }
 
 fn assert_takeover_uses_replacement(cluster: &TestCluster) {
-    wait_until(|| cluster.get_match("one")["spare"] == "host-4", TIMEOUT);
+    wait_until(
+        || cluster.get_match("one")["members"] == json!(["host-1", "host-2", "host-4"]),
+        TIMEOUT,
+    );
     cluster.signal_host("host-1", Signal::STOP);
-    wait_until(|| cluster.get_match("one")["primary"] == "host-2", TIMEOUT);
-    assert_eq!(cluster.get_match("one")["backup"], "host-4");
+    cluster.wait_until_moved("one", "host-1");
+    assert!(cluster.get_match("one")["members"].as_array().unwrap().contains(&json!("host-4")));
 }
 
 #[test]
@@ -168,13 +172,16 @@ fn a_spare_in_the_rack_of_a_member_is_listed_while_copies_to_the_third_rack_fail
     let run_for_rack =
         |verb| third_rack.map(|host| cluster.run_command(&format!("host {verb} {host}")));
     run_for_rack("cordon");
-    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2 --copies 3");
     block_peer_links(&cluster, &third_rack);
     run_for_rack("uncordon");
     kill_hosts(&cluster, &["host-1"]);
     let is_listed = || {
         let details = cluster.get_match("one");
-        details["primary"] == "host-2" && details["spare"].is_string()
+        // Any follower can take over, since the one that answers fastest is the backup.
+        details["epoch"].as_u64() > Some(1)
+            && details["spare"].is_string()
+            && details["members"].as_array().unwrap().iter().all(|host| host != "host-1")
     };
     wait_until(is_listed, 2 * TIMEOUT);
 }
@@ -205,5 +212,5 @@ async fn a_takeover_needs_no_capacity_beside_the_candidate_of_the_dead_primary()
     expect_success(Command::new("nft").arg("flush ruleset"));
     kill_process(cluster.read_pid("arbiter"), Signal::CONT).unwrap();
     cluster.signal_host("host-2", Signal::CONT);
-    wait_until(|| cluster.get_match("one")["primary"] == "host-2", TIMEOUT);
+    cluster.wait_until_moved("one", "host-1");
 }

@@ -8,10 +8,9 @@ use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::{
     HostLiveness, HostRecord, MatchRecord, MatchStatus, ReconfigurationCause,
 };
-use understudy_testing::wait_until;
+use understudy_testing::{Browser, wait_until};
 
 use crate::api::load_admin_config;
-use crate::browser::Browser;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
 async fn start_cluster_on_etcd(options: &str) -> (TestCluster, LocalEtcd) {
@@ -101,7 +100,7 @@ async fn names_a_paused_host_after_many_migrations_and_keeps_the_selection() {
 #[test]
 fn names_a_recovering_and_a_lost_match_with_their_hosts() {
     let cluster = TestCluster::start_cluster("--hosts 3");
-    cluster.start_match("final", "--primary-host host-2 --backup-host host-3");
+    cluster.start_match("final", "--copies 2 --primary-host host-2 --backup-host host-3");
     let mut browser = open_page(&cluster, &format!("#token={}", load_admin_config(&cluster).token));
     for host in ["host-2", "host-3"] {
         cluster.signal_host(host, Signal::STOP);
@@ -111,6 +110,7 @@ fn names_a_recovering_and_a_lost_match_with_their_hosts() {
     let recovering_row = browser.wait_for_text("#recovering-matches tbody tr", reason);
     let lost_row = browser.wait_for_text("#lost-matches tbody tr", reason);
     assert!(recovering_row.starts_with("final ") && lost_row.starts_with("final "), "{lost_row}");
+    assert!(lost_row.ends_with("host-2, host-3"), "{lost_row}");
     assert!(browser.read_text("#unavailable-hosts").contains("down host-3"));
     assert!(cluster.run_command("match show final").contains(reason));
 
@@ -199,13 +199,33 @@ fn keeps_a_failed_host_after_a_later_failure_of_the_same_match() {
 }
 
 #[test]
-fn counts_a_match_that_has_not_listened_as_starting() {
+fn shows_a_match_that_has_not_listened_and_one_that_lacks_copies() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     let arguments = "match start --name early --udp 7000 --connect localhost:1 -- sleep 600";
     let mut start = cluster.create_command(arguments).spawn().unwrap();
     let mut browser = open_page(&cluster, &format!("#token={}", load_admin_config(&cluster).token));
     browser.wait_for_text("#counts .starting", "1");
     assert_eq!(browser.read_text("#counts .protected"), "");
+    cluster.start_match("short", "--primary-host host-2");
+    let row = browser
+        .wait_for_text("#underreplicated-matches tbody tr", "2 of 4 copies: no further host");
+    assert!(row.starts_with("short ") && row.ends_with("host-2, host-1"), "{row}");
     start.kill().unwrap();
     start.wait().unwrap();
+}
+
+#[test]
+fn shows_pools_events_and_tokens_to_a_read_only_token_until_it_is_revoked() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --gateways 0 --failure-timeout 1s");
+    let token = cluster.run_command("token create wall --scope read-only");
+    cluster.run_command("pool create duel --warm 1 --udp 7000 -- ./counter handling");
+    cluster.run_command("pool create broken --warm 1 --udp 7000 -- ./counter failing");
+    let mut browser = open_page(&cluster, &format!("#token={}", token.trim()));
+    browser.wait_for_text("#pools", "duel 1 of 1");
+    browser.wait_for_text("#pools", "the map is missing");
+    browser.wait_for_text("#events", "ready");
+    browser.wait_for_text("#tokens", "wall read-only valid");
+    cluster.run_command("token revoke wall");
+    browser.wait_for_text("#error", "missing or wrong");
+    assert_eq!(browser.read_text("main"), "");
 }

@@ -17,6 +17,10 @@ use understudy_testing::{expect_failure, expect_success, wait_until};
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_understudy");
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// For tests that set no `--failure-timeout`. They name the hosts of members, so a stall of the test machine
+/// must move none. The `cluster` suite and the audit run with the default.
+const STALL_TOLERANT_OPTION: &str = "--failure-timeout 500ms";
+
 /// Returns `understudy` with the space-separated `arguments`, to run in `directory`.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
@@ -48,9 +52,13 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start_cluster(options: &str) -> Self {
+        let timeout =
+            if options.contains("--failure-timeout") { "" } else { STALL_TOLERANT_OPTION };
         let cluster = Self {
             directory: TempDir::new().unwrap(),
-            up_arguments: format!("cluster up --state-dir cluster --shard-count 1 {options}"),
+            up_arguments: format!(
+                "cluster up --state-dir cluster --shard-count 1 {timeout} {options}"
+            ),
         };
         build_counter(cluster.directory.path());
         cluster.restart_dead_agents();
@@ -115,13 +123,14 @@ impl TestCluster {
         get_text(&hosts.iter().find(|host| host["name"] == name).unwrap()["state"]).to_owned()
     }
 
-    /// Waits until the match is protected and has no replica or spare on `host`.
+    /// Waits until the match is protected and has no running member or staged pages on `host`.
     #[track_caller]
     pub fn wait_until_moved(&self, name: &str, host: &str) {
         let has_moved = || {
             let details = self.get_match(name);
             details["state"] == "protected"
-                && ["primary", "backup", "spare"].iter().all(|role| details[role] != host)
+                && details["spare"] != host
+                && !details["members"].as_array().unwrap().iter().any(|it| it == host)
         };
         wait_until(has_moved, TIMEOUT);
     }

@@ -48,8 +48,14 @@ fn output_that_no_disk_has_taken_outlasts_the_replacement_of_the_backup() {
     cluster.start_match("one", MEMBER_OPTIONS);
     fs::write(&marker_path, "").unwrap();
     wait_until(|| read_log(&cluster).contains("cannot store results"), TIMEOUT);
-    cluster.signal_process("host-2", Signal::KILL);
-    wait_until(|| cluster.get_match("one")["epoch"] != 1, TIMEOUT);
+    let process_id = cluster.signal_process("host-2", Signal::KILL).as_raw_pid();
+    let has_new_process = || {
+        let replicas = cluster.list_items("host replicas host-2");
+        replicas
+            .iter()
+            .any(|it| it["process_id"].as_i64().is_some_and(|id| id != i64::from(process_id)))
+    };
+    wait_until(has_new_process, TIMEOUT);
     cluster.run_command("match stop one");
     cluster.expect_failure("match logs one", "No space left on device");
 

@@ -58,7 +58,7 @@ fn no_match_is_lost_with_one_of_three_zones() {
         let members = list_members(&summary);
         summary["state"] == "protected"
             && members.iter().all(|host| zones[host] != "zone-1")
-            && count_zones(&members[..2]) == 2
+            && members.len() == 4
     };
     wait_until(|| names.iter().all(is_repaired), TIMEOUT);
 }

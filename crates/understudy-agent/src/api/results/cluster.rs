@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::http::Method;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use understudy_core::quorum::get_commit_size;
 use understudy_operator::api::{ErrorCode, MatchQuery};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
@@ -21,15 +23,16 @@ use understudy_results::{
 };
 
 use super::orders::{PartQuery, read_local_archive, read_local_stream, run_order};
-use super::previous_release::{self, is_previous_release};
+use super::previous_release::{self};
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::forward::SHORT_PROBE_TIMEOUT;
-use crate::api::host_table::{AgentCondition, HostEntry};
+use crate::api::host_table::{AgentCondition, HostEntry, is_previous_release};
+use crate::clock::read_wall_time;
 use crate::results::Frames;
 
-/// Output commits on all members of a match, or on this many of them.
-const MAX_COMMIT_QUORUM: usize = 3;
+/// How long after the end unverified files wait for a member that has not begun its export.
+const EXPORT_START_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The hosts of the cluster, for requests about one match.
 pub(super) struct MatchHosts {
@@ -78,8 +81,12 @@ impl MatchHosts {
         if state.node.get_results().store.find_copy(hosts.match_id).is_some() {
             first_hosts.insert(0, state.host_name.clone());
         }
-        let quorum = record.list_members().count().min(MAX_COMMIT_QUORUM);
-        let task = Task { record, goal, quorum, first_hosts, spare_hosts };
+        let quorum = get_commit_size(record.list_members().count());
+        // The clock of the host that has recorded the end may be ahead.
+        let is_end_recent = record.end.as_ref().is_some_and(|end| {
+            Duration::from_nanos(read_wall_time().0.abs_diff(end.ended_at.0)) < EXPORT_START_TIMEOUT
+        });
+        let task = Task { record, goal, quorum, is_end_recent, first_hosts, spare_hosts };
         let survey = reconcile_copies(&hosts, task).await;
         (hosts, survey)
     }
@@ -110,6 +117,12 @@ impl MatchHosts {
             }
             Some(entry) => Ok(Some(entry.record.value)),
         }
+    }
+
+    /// Returns the host `name` if it may answer, and is not this host.
+    pub async fn find_other_host(&self, name: &str) -> ApiResult<HostRecord> {
+        let host = self.find_remote_host(name).await?;
+        host.ok_or_else(|| RequestError::reject_request(format!("{name} is this host")))
     }
 
     pub fn create_request(&self, method: Method, suffix: &str) -> ApiResult<ApiRequest> {

@@ -12,13 +12,12 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_results::{Goal, MatchCopy, list_holders};
 
-use super::previous_release::is_previous_release;
 use super::reconciliation::Reconciliation;
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
-use crate::api::host_table::{AgentCondition, HostTable};
+use crate::api::host_table::{AgentCondition, HostTable, is_previous_release};
 use crate::api::match_scan::MatchScan;
-use crate::api::summary::rank_members;
+use crate::api::summary::find_best_condition;
 use crate::disk::FILE_TIMEOUT;
 
 /// The number of matches whose results leave a draining host at once.
@@ -113,7 +112,7 @@ impl ApiState {
         };
         let attempt = async {
             let view = self.read_match(name, Some(&id.to_string())).await?;
-            let [best_condition, _] = rank_members(view.get_record(), &view.hosts);
+            let best_condition = find_best_condition(view.get_record(), &view.hosts);
             if view.get_record().end.is_none() && best_condition != AgentCondition::Live {
                 let reason = format!(
                     "no host of a member answers, and its loss is not recorded yet; restore one, or run \
@@ -157,7 +156,7 @@ impl ApiState {
         hosts.filter(|(name, it)| **name != self.host_name && !it.is_draining).count()
     }
 
-    /// Returns whether both members of the running match `name` have synced all that this host has of it.
+    /// Returns whether all members of the running match `name` have synced all that this host has of it.
     pub(crate) async fn copy_to_members(self: &Arc<Self>, match_id: MatchId, name: &str) -> bool {
         let Ok(view) = self.read_match(name, Some(&match_id.to_string())).await else {
             return false;

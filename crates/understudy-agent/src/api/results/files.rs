@@ -12,6 +12,7 @@ use understudy_operator::api::ErrorCode;
 use understudy_results::{Archive, Goal};
 
 use super::cluster::MatchHosts;
+use super::live_files::{convert_error, export_confirmed_files};
 use super::orders::stream_archive;
 use super::reconciliation::Reconciliation;
 use crate::api::ApiState;
@@ -55,16 +56,10 @@ pub(super) async fn open_archive(
     }
 }
 
-async fn export_locally(state: &ApiState, view: &MatchView) -> ApiResult<Body> {
-    let id = view.get_record().descriptor.id;
-    let _guard = state.export_locks.lock_match(id).await;
-    let export = async { start_body(stream_file(state.node.export_files(id).await?)).await };
-    export.await.map_err(|error| {
-        RequestError::new(
-            ErrorCode::HostUnavailable,
-            format!("host {}: {error:#}", state.host_name),
-        )
-    })
+async fn export_locally(state: &Arc<ApiState>, view: &MatchView) -> ApiResult<Body> {
+    let export =
+        async { start_body(stream_file(export_confirmed_files(state, view).await?)).await };
+    export.await.map_err(|error| convert_error(state, &error))
 }
 
 async fn export_from_member(state: &Arc<ApiState>, view: &MatchView) -> ApiResult<Body> {
@@ -97,8 +92,7 @@ async fn export_from_member(state: &Arc<ApiState>, view: &MatchView) -> ApiResul
 
 /// Asks the other host `name` for the files of a running match, or for those that the previous release has stored.
 pub(super) async fn forward_download(hosts: &MatchHosts, name: &str) -> ApiResult<Body> {
-    let host = hosts.find_remote_host(name).await?;
-    let host = host.ok_or_else(|| RequestError::reject_request(format!("{name} is this host")))?;
+    let host = hosts.find_other_host(name).await?;
     let request = hosts.create_request(Method::GET, "/files")?.set_query(&hosts.create_query());
     Ok(hosts.state.forward_download(&host, request).await?.into_body())
 }

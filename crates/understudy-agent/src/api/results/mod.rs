@@ -5,6 +5,7 @@ mod cluster;
 mod drain;
 mod files;
 mod limits;
+mod live_files;
 mod orders;
 mod previous_release;
 mod reconciliation;
@@ -26,8 +27,9 @@ use understudy_operator::api::{
 use understudy_results::Stream;
 
 use self::limits::DownloadPermit;
+pub(super) use self::live_files::hash_files;
 pub(super) use self::orders::{handle_order, read_part};
-pub(super) use self::previous_release::{__path_copy_results, copy_results, is_previous_release};
+pub(super) use self::previous_release::{__path_copy_results, copy_results};
 pub use self::schedule::run_reconciler;
 use self::streams::StreamReader;
 use super::error::{ApiResult, RequestError};
@@ -35,10 +37,11 @@ use super::extract::{IsForwarded, PathName, UrlQuery};
 use super::records::MatchView;
 use super::{ApiState, SharedState};
 
-/// Returns the response for `body`, which is at `offset` of a stream with `length` readable bytes.
-fn create_stream_response(offset: u64, length: u64, body: impl IntoResponse) -> Response {
-    let positions = [(ARTIFACT_LENGTH_HEADER, length), (STORED_OFFSET_HEADER, offset)];
-    ([(CONTENT_TYPE, "application/octet-stream")], positions, body).into_response()
+/// Returns the response for `body`, which is at `offset` of a stream with `length` readable bytes, if that is known.
+fn create_stream_response(offset: u64, length: Option<u64>, body: impl IntoResponse) -> Response {
+    let (offset, length) =
+        ([(STORED_OFFSET_HEADER, offset)], length.map(|it| [(ARTIFACT_LENGTH_HEADER, it)]));
+    ([(CONTENT_TYPE, "application/octet-stream")], offset, length, body).into_response()
 }
 
 /// Read the standard output and standard error of a match.
@@ -59,7 +62,7 @@ pub(super) async fn read_logs(
     let mut reader = StreamReader::open_reader(&state, view, Stream::Console, offset, wait).await?;
     let bytes = reader.read_bytes(offset).await?;
     let is_complete = reader.is_at_end(offset + bytes.len() as u64);
-    let response = create_stream_response(offset, reader.get_length(), bytes);
+    let response = create_stream_response(offset, reader.find_length(), bytes);
     Ok(([(LOG_COMPLETE_HEADER, is_complete.to_string())], response).into_response())
 }
 
@@ -118,24 +121,25 @@ pub(super) async fn download_recording(
         DownloadPermit::acquire_permit(&state.host_name, descriptor.id, is_forwarded).await?;
     let mut reader =
         StreamReader::open_reader(&state, view, Stream::Recording, offset, wait).await?;
-    let (bytes, length) = (reader.read_bytes(offset).await?, reader.get_length());
+    let (bytes, length) = (reader.read_bytes(offset).await?, reader.find_length());
     // An agent of the previous release asks for one part at a time.
     if is_forwarded {
         return Ok(create_stream_response(offset, length, bytes));
     }
-    let start = (reader, offset + bytes.len() as u64);
+    let start = (reader, offset + bytes.len() as u64, length);
     // A failure leaves the body shorter than announced. A request for the rest gets the reason.
-    let rest = stream::try_unfold(start, move |(mut reader, offset)| async move {
-        if offset >= length {
+    let rest = stream::try_unfold(start, |(mut reader, offset, length)| async move {
+        if length.is_some_and(|length| offset >= length) {
             return Ok(None);
         }
         let mut bytes =
             reader.read_bytes(offset).await.map_err(|error| io::Error::other(error.0))?;
-        bytes.truncate((length - offset) as usize);
+        let length = length.or(reader.find_length());
+        bytes.truncate(length.map_or(usize::MAX, |length| length.saturating_sub(offset) as usize));
         let next_offset = offset + bytes.len() as u64;
-        io::Result::Ok((next_offset > offset).then_some((bytes, (reader, next_offset))))
+        io::Result::Ok((next_offset > offset).then_some((bytes, (reader, next_offset, length))))
     });
     let body = permit.stream_body(Body::from_stream(stream::iter([Ok(bytes)]).chain(rest)));
-    let content_length = [(CONTENT_LENGTH, length.saturating_sub(offset))];
+    let content_length = length.map(|length| [(CONTENT_LENGTH, length.saturating_sub(offset))]);
     Ok((content_length, create_stream_response(offset, length, body)).into_response())
 }

@@ -43,6 +43,11 @@ pub(in crate::api) struct PartQuery {
     pub(super) hash: Option<String>,
 }
 
+pub(super) fn parse_match_id(query: MatchQuery) -> ApiResult<MatchId> {
+    let id = query.id.and_then(|id| u64::from_str_radix(&id, 16).ok());
+    id.map(MatchId).ok_or_else(|| RequestError::reject_request("id must be that of a match"))
+}
+
 /// Handles `POST /v1/matches/NAME/results`.
 pub(in crate::api) async fn handle_order(
     State(state): SharedState,
@@ -50,9 +55,7 @@ pub(in crate::api) async fn handle_order(
     UrlQuery(query): UrlQuery<MatchQuery>,
     JsonBody(order): JsonBody<Order>,
 ) -> ApiResult<Json<Inventory>> {
-    let id = query.id.and_then(|id| u64::from_str_radix(&id, 16).ok());
-    let id = id.ok_or_else(|| RequestError::reject_request("id must be that of a match"))?;
-    Ok(Json(run_order(&MatchHosts::new(state, MatchId(id), &name), &order).await))
+    Ok(Json(run_order(&MatchHosts::new(state, parse_match_id(query)?, &name), &order).await))
 }
 
 /// Handles `GET /v1/matches/NAME/results/PART`.
@@ -125,7 +128,7 @@ pub(super) async fn run_order(hosts: &MatchHosts, order: &Order) -> Inventory {
     }
     let copy = results.open_copy(match_id, &hosts.match_name);
     // A member lists its export and its last bytes before it leaves, so it is looked for first.
-    let has_member = node.has_member(match_id).await;
+    let (has_member, released_output) = node.inspect_member(match_id).await;
     if let Some((stream, offset)) = order.awaited_offset.filter(|_| has_member) {
         let started_at = Instant::now();
         while copy.get_length(stream) <= offset && started_at.elapsed() < WAIT_TIMEOUT {
@@ -149,15 +152,21 @@ pub(super) async fn run_order(hosts: &MatchHosts, order: &Order) -> Inventory {
     results.exports.record_order(&copy, order);
     // An export leaves its list after its archive has entered the inventory.
     let exports = results.exports.list_exports(match_id);
+    let mut inventory = copy.get_inventory();
+    let (primary_epoch, released_lengths) = released_output.unzip();
+    for (stream, length) in inventory.streams.iter_mut().zip(released_lengths.unwrap_or_default()) {
+        stream.length = stream.length.max(length);
+    }
     Inventory {
         exports,
         export_error: results.exports.find_error(match_id),
         is_busy: result.as_ref().is_err_and(|error| error.is::<DiskBusy>()),
         fault: result.err().map(|error| format!("{error:#}")),
         has_member,
+        primary_epoch,
         // A drain that has begun meanwhile may have missed what this order has stored.
         is_draining: is_draining(),
-        ..copy.get_inventory()
+        ..inventory
     }
 }
 

@@ -25,15 +25,12 @@ use super::reconciliation::Reconciliation;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::extract::{JsonBody, PathName, UrlQuery};
 use crate::api::forward::SHORT_PROBE_TIMEOUT;
+use crate::api::host_table::is_previous_release;
 use crate::api::{ApiState, SharedState};
 use crate::disk::FILE_TIMEOUT;
 
 /// Ends the error with which such a host says that it lacks bytes of a running match.
 const NO_MEMBER_REASON: &str = "has no member of the match";
-
-pub(in crate::api) fn is_previous_release(host: &HostRecord) -> bool {
-    host.compatibility_class.starts_with("peer4-")
-}
 
 /// What such a host has of a stream, from some offset on.
 #[derive(Default)]

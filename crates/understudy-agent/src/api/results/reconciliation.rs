@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use understudy_operator::api::ErrorCode;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
-use understudy_results::{Goal, Survey, list_holders};
+use understudy_results::{Goal, StreamEnd, Survey, list_holders};
 
 use super::cluster::MatchHosts;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
 use crate::api::{ApiState, POLL_INTERVAL};
 
-/// How long a caller waits for a slow disk, or for a member to learn of the end. An export has no limit.
+/// How long a caller waits for a slow disk, for a takeover, or for a member to learn of the end. An export has no limit.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The longest delay of `match stop`. The members go on saving the results after it.
@@ -49,7 +49,11 @@ impl Reconciliation {
                     state.expiry.record_retention(&state.arbiter, &mut record).await?;
                 }
             }
+            let is_undecided = record.undecided_count > view.get_record().undecided_count;
             if record == *view.get_record() || state.swap_ended_record(&mut view, &record).await? {
+                if is_undecided {
+                    state.metrics.record_undecided_vote();
+                }
                 return Ok(Self { view, hosts: Arc::new(hosts), survey });
             }
         }
@@ -63,15 +67,31 @@ impl Reconciliation {
         is_done: impl Fn(&Self) -> bool,
     ) -> ApiResult<Self> {
         let (mut outcome, started_at) = (Self::run_once(state, view, goal).await?, Instant::now());
+        let is_pending = |outcome: &Self| {
+            outcome.survey.is_pending()
+                || (matches!(goal, Goal::ServeStream(.., StreamEnd::Required))
+                    && outcome.is_length_open())
+        };
         while !is_done(&outcome)
             && (outcome.survey.is_export_running()
-                || (outcome.survey.is_pending() && started_at.elapsed() < PENDING_TIMEOUT))
+                || (is_pending(&outcome) && started_at.elapsed() < PENDING_TIMEOUT))
         {
             let delay = (started_at.elapsed() / 2).clamp(POLL_INTERVAL / 10, 4 * POLL_INTERVAL);
             tokio::time::sleep(delay).await;
             outcome = Self::run_once(state, state.reread_match(&outcome.view).await?, goal).await?;
         }
         Ok(outcome)
+    }
+
+    /// Returns whether a member of the running match has answered.
+    pub fn has_member(&self) -> bool {
+        self.view.get_record().end.is_none()
+            && self.survey.list_inventories().any(|(_, inventory)| inventory.has_member)
+    }
+
+    /// Returns whether only the next primary can tell how much output the running match has.
+    pub fn is_length_open(&self) -> bool {
+        self.view.get_record().end.is_none() && !self.survey.has_served_lengths()
     }
 
     pub fn has_manifest(&self) -> bool {
@@ -114,7 +134,15 @@ fn apply_survey(record: &mut MatchRecord, survey: &Survey, goal: Goal<'_>) {
     let new_holders: Vec<_> = names.iter().filter(|name| !is_holder(name)).cloned().collect();
     let Some(end) = record.end.as_mut().filter(|_| !survey.is_export_running()) else { return };
     end.copy_hosts.extend(new_holders);
-    end.manifest = survey.create_manifest().map(Box::new).or(end.manifest.take());
+    let manifest = survey.create_manifest().map(Box::new);
+    // The first manifest decides between the final files of the members.
+    if let Some(has_majority) =
+        survey.compare_exports().filter(|_| manifest.is_some() && end.manifest.is_none())
+    {
+        record.drift_count += 1;
+        record.undecided_count += u32::from(!has_majority);
+    }
+    end.manifest = manifest.or(end.manifest.take());
     // The length of a lost match then no longer depends on the drained host.
     let is_length_open = end.artifact_lengths.is_none() && end.manifest.is_none();
     if let Some(host) = leaving_host.filter(|_| is_length_open && !names.is_empty())
@@ -143,10 +171,13 @@ impl ApiState {
         Ok(view.get_record() == record)
     }
 
-    /// Returns once the results of the ended match of `view` are saved, or that takes a fault or a long export.
-    pub(in crate::api) async fn wait_for_manifest(self: &Arc<Self>, view: MatchView) {
-        let attempt =
-            Reconciliation::run_until(self, view, Goal::ServeFiles, Reconciliation::has_manifest);
-        let _ = tokio::time::timeout(STOP_DELAY_LIMIT, attempt).await;
+    /// Returns the ended match of `view` once its results are saved, or that takes a fault or a long export.
+    pub(in crate::api) async fn wait_for_manifest(self: &Arc<Self>, view: MatchView) -> MatchView {
+        let is_done = Reconciliation::has_manifest;
+        let attempt = Reconciliation::run_until(self, view.clone(), Goal::ServeFiles, is_done);
+        match tokio::time::timeout(STOP_DELAY_LIMIT, attempt).await {
+            Ok(Ok(outcome)) => outcome.view,
+            _ => view,
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! the results are whole.
 
 use std::collections::{HashMap, HashSet};
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_operator::api::ErrorCode;
 use understudy_protocol::ids::{AgentId, MatchId, Revision};
 use understudy_protocol::records::{MatchRecord, StoredRecord};
-use understudy_results::{Goal, MatchCopy, Stream, list_holders};
+use understudy_results::{Goal, MatchCopy, Stream, StreamEnd, list_holders};
 
 use super::cluster::MatchHosts;
 use super::reconciliation::Reconciliation;
@@ -49,8 +50,8 @@ struct Entry {
     retry_delay: Duration,
     /// Since when the primary on this host has had unsaved bytes.
     unsaved_since: Option<Instant>,
-    /// Whether a gap in the copy of the member has been found.
-    has_gap: bool,
+    /// The offset of the first gap in each stream of the member, at the latest inspection.
+    gap_offsets: [Option<u64>; 2],
     is_running: bool,
     holders: Vec<String>,
 }
@@ -170,12 +171,13 @@ async fn inspect_members(
     for member in state.node.list_members().await {
         let (copy, entry) = (store.open_copy(member.id), entries.entry(member.id).or_default());
         let lengths = Stream::ALL.into_iter().zip(member.lengths);
-        let has_gap =
-            lengths.clone().any(|(stream, length)| copy.find_gap(stream, 0..length).is_some());
-        if has_gap && !entry.has_gap {
-            entry.request_run(now);
+        for (stream, length) in lengths.clone() {
+            let offset = copy.find_gap(stream, 0..length).map(|gap| gap.start);
+            let previous_offset = replace(&mut entry.gap_offsets[stream as usize], offset);
+            if offset.is_some() && offset != previous_offset {
+                entry.request_run(now);
+            }
         }
-        entry.has_gap = has_gap;
         let is_unsaved = member.is_primary
             && lengths.into_iter().any(|(it, length)| copy.get_saved_length(it) < length);
         entry.unsaved_since = is_unsaved.then(|| entry.unsaved_since.unwrap_or(now));
@@ -198,7 +200,8 @@ impl ApiState {
         for stream in
             Stream::ALL.into_iter().filter(|it| copy.get_saved_length(*it) < copy.get_length(*it))
         {
-            let goal = Goal::ServeStream(stream, copy.get_saved_length(stream));
+            let goal =
+                Goal::ServeStream(stream, copy.get_saved_length(stream), StreamEnd::Optional);
             MatchHosts::survey_match(self, record, Vec::new(), goal).await;
         }
         None
@@ -209,6 +212,7 @@ impl ApiState {
         let results = self.node.get_results();
         let Some(copy) = results.store.find_copy(match_id) else {
             results.unsettled_ids.lock().remove(&match_id);
+            results.unwritten_ends.lock().remove(&match_id);
             return Outcome { is_settled: true, holders: Vec::new() };
         };
         let outcome = self.replicate_copy(&copy).await.unwrap_or_else(|error| {
@@ -222,13 +226,31 @@ impl ApiState {
         outcome
     }
 
+    /// Returns the end record of `copy`. It first writes that of the former member, which needs no arbiter.
+    async fn load_ended_record(&self, copy: &Arc<MatchCopy>) -> Option<MatchRecord> {
+        let (results, match_id) = (self.node.get_results(), copy.get_id());
+        let unwritten = results.unwritten_ends.lock().get(&match_id).cloned();
+        let unwritten = unwritten.filter(|_| !self.expiry.is_removed(match_id));
+        let encoded = unwritten.as_ref().map(MatchRecord::encode_record);
+        let load = results.run_operation(copy, FILE_TIMEOUT, |copy, _| {
+            match (copy.read_record()?, encoded) {
+                (None, Some(bytes)) => copy.write_record(&bytes).map(|()| Some(bytes)),
+                (stored, _) => Ok(stored),
+            }
+        });
+        // The reconciler repairs a copy that cannot be read or written.
+        let Ok(bytes) = load.await else { return unwritten };
+        // A member may have completed during the operation.
+        if bytes.is_some() {
+            results.unwritten_ends.lock().remove(&match_id);
+        }
+        MatchRecord::decode_record(&bytes?).ok()
+    }
+
     /// Stores the end in `copy` again, if the arbiter has lost it. After a restart of all agents, nothing else
     /// shows such a loss.
     async fn restore_ended_record(&self, copy: &Arc<MatchCopy>) -> ApiResult<()> {
-        let results = self.node.get_results();
-        let bytes = results.run_operation(copy, FILE_TIMEOUT, |copy, _| copy.read_record()).await;
-        // The reconciler repairs a copy that cannot be read.
-        let record = bytes.ok().flatten().and_then(|it| MatchRecord::decode_record(&it).ok());
+        let record = self.load_ended_record(copy).await;
         let Some(record) = record.filter(|_| !self.expiry.is_removed(copy.get_id())) else {
             return Ok(());
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use understudy_results::{Cluster, Goal, Order, Stream};
+use understudy_results::{Cluster, Goal, Order, Stream, StreamEnd};
 
 use super::reconciliation::Reconciliation;
 use crate::api::error::ApiResult;
@@ -13,12 +13,7 @@ use crate::api::{ApiState, POLL_INTERVAL};
 pub(super) struct StreamReader {
     outcome: Reconciliation,
     stream: Stream,
-}
-
-/// Returns whether a member of the running match has answered.
-fn has_member(outcome: &Reconciliation) -> bool {
-    outcome.view.get_record().end.is_none()
-        && outcome.survey.list_inventories().any(|(_, inventory)| inventory.has_member)
+    end: StreamEnd,
 }
 
 async fn save_stream(
@@ -26,11 +21,13 @@ async fn save_stream(
     view: MatchView,
     stream: Stream,
     offset: u64,
+    end: StreamEnd,
 ) -> ApiResult<Reconciliation> {
     let is_done = |outcome: &Reconciliation| {
         let survey = &outcome.survey;
         let (saved_length, length) = (survey.get_saved_length(stream), survey.get_length(stream));
-        match has_member(outcome) {
+        match outcome.has_member() {
+            true if end == StreamEnd::Required && outcome.is_length_open() => offset < saved_length,
             true => saved_length >= length || survey.has_reached_quorum(),
             false => {
                 (offset < saved_length && !survey.list_sources(stream, offset).is_empty())
@@ -38,7 +35,7 @@ async fn save_stream(
             }
         }
     };
-    Reconciliation::run_until(state, view, Goal::ServeStream(stream, offset), is_done).await
+    Reconciliation::run_until(state, view, Goal::ServeStream(stream, offset, end), is_done).await
 }
 
 impl StreamReader {
@@ -51,8 +48,9 @@ impl StreamReader {
         offset: u64,
         should_wait: bool,
     ) -> ApiResult<Self> {
-        let mut outcome = save_stream(state, view, stream, offset).await?;
-        if should_wait && has_member(&outcome) && offset >= outcome.survey.get_saved_length(stream)
+        // Only a read at the end must wait for a takeover.
+        let mut outcome = save_stream(state, view, stream, offset, StreamEnd::Optional).await?;
+        if should_wait && outcome.has_member() && offset >= outcome.survey.get_saved_length(stream)
         {
             let member = outcome.survey.list_inventories().find(|(_, it)| it.has_member);
             let order = Order { awaited_offset: Some((stream, offset)), ..Order::default() };
@@ -63,17 +61,28 @@ impl StreamReader {
             } else {
                 tokio::time::sleep(4 * POLL_INTERVAL).await;
             }
-            outcome = save_stream(state, outcome.view, stream, offset).await?;
+            outcome = save_stream(state, outcome.view, stream, offset, StreamEnd::Optional).await?;
         }
-        Ok(Self { outcome, stream })
+        let end = if should_wait { StreamEnd::Optional } else { StreamEnd::Required };
+        Ok(Self { outcome, stream, end })
+    }
+
+    fn is_length_open(&self) -> bool {
+        self.end == StreamEnd::Required && self.outcome.is_length_open()
+    }
+
+    /// Returns the result of [`Self::get_length`], unless an earlier download may have had more.
+    pub fn find_length(&self) -> Option<u64> {
+        (!self.is_length_open()).then(|| self.get_length())
     }
 
     /// Returns the number of bytes that a download has: all, except those that a running match has added
     /// since a quorum synced it.
-    pub fn get_length(&self) -> u64 {
-        match has_member(&self.outcome) && self.outcome.survey.has_reached_quorum() {
-            true => self.outcome.survey.get_saved_length(self.stream),
-            false => self.outcome.survey.get_length(self.stream),
+    fn get_length(&self) -> u64 {
+        let (survey, stream) = (&self.outcome.survey, self.stream);
+        match self.outcome.has_member() && survey.has_reached_quorum() {
+            true => survey.get_saved_length(stream).max(survey.get_queried_length(stream)),
+            false => survey.get_length(stream),
         }
     }
 
@@ -94,7 +103,7 @@ impl StreamReader {
         // A source may have failed or found damage, or the match may have moved or ended.
         let state = self.outcome.hosts.state.clone();
         let view = state.reread_match(&self.outcome.view).await?;
-        self.outcome = save_stream(&state, view, self.stream, offset).await?;
+        self.outcome = save_stream(&state, view, self.stream, offset, self.end).await?;
         self.read_saved_bytes(offset).await
     }
 
@@ -122,12 +131,13 @@ impl StreamReader {
                 format!("cannot read {subject} from offset {offset} on: {}", reasons.join("; "));
             return Err(self.outcome.create_error(&problem, true));
         }
-        let is_withheld = stream == Stream::Recording && offset < self.get_length();
-        if (has_member(&self.outcome) && !is_withheld) || self.is_at_end(offset) {
+        let is_withheld =
+            self.is_length_open() || (stream == Stream::Recording && offset < self.get_length());
+        if (self.outcome.has_member() && !is_withheld) || self.is_at_end(offset) {
             return Ok(Bytes::new());
         }
         let problem = match offset < survey.get_length(stream)
-            && (has_member(&self.outcome) || survey.find_final_lengths().is_some())
+            && (self.outcome.has_member() || survey.find_final_lengths().is_some())
         {
             true => format!(
                 "{subject} is not saved from offset {offset} on: fewer than {} disks have synced it",

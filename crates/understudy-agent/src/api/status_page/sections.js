@@ -9,6 +9,7 @@ const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "short", time
 const formatTime = (time) => timeFormat.format(new Date(time));
 const formatCount = (count) => count.toLocaleString("en");
 const formatSeconds = (seconds) => `${formatCount(Math.round(seconds * 1000))} ms`;
+const formatMembers = (match) => match.members.join(", ");
 const createState = (host) => createElement("span", host.state, host.state);
 
 // `columns` maps each title to the function that returns its cell. A narrow screen shows the title in the cell.
@@ -51,8 +52,43 @@ function createMatchSection({ match_counts: counts, recent_matches: matchesBySta
   const matches = matchesByState[state] ?? [];
   const suffix = counts[state] > matches.length ? ` (the latest ${matches.length} of ${formatCount(counts[state])})` : "";
   const formatChangeTime = (it) => (it.changed_at ? formatTime(it.changed_at) : "unknown");
-  const columns = { Match: (it) => it.name, Time: formatChangeTime, Reason: (it) => it.reason };
+  const columns = { Match: (it) => it.name, Time: formatChangeTime, Reason: (it) => it.reason, Members: formatMembers };
   return createListSection(`${state}-matches`, title + suffix, columns, matches, (it) => it.name);
+}
+
+function createShortageSection({ underreplicated_count: count, underreplicated_matches: matches }) {
+  const suffix = count > matches.length ? ` (${matches.length} of ${formatCount(count)})` : "";
+  const columns = { Match: (it) => it.name, Reason: (it) => it.reason, Members: formatMembers };
+  return createListSection("underreplicated-matches", `Matches that lack copies${suffix}`, columns, matches, (it) => it.name);
+}
+
+function createPoolSection(pools) {
+  const formatFailure = ({ count, reason, retry_at: retryTime }) =>
+    createElement("span", "lost", `${count} in a row, next attempt ${formatTime(retryTime)}: ${reason}`);
+  const columns = {
+    Pool: (it) => it.name,
+    Ready: (it) => `${formatCount(it.ready_count)} of ${formatCount(it.warm_count)}`,
+    Starting: (it) => formatCount(it.starting_count),
+    Reserved: (it) => formatCount(it.reserved_count),
+    Outdated: (it) => formatCount(it.outdated_count),
+    Failures: (it) => (it.failure ? formatFailure(it.failure) : "none"),
+  };
+  return createListSection("pools", "Pools", columns, pools, (it) => it.name);
+}
+
+function createEventSection(events) {
+  const columns = { Match: (it) => it.match, Time: (it) => formatTime(it.time), Event: (it) => it.type };
+  return createListSection("events", "Recent events", columns, events, (it) => it.cursor);
+}
+
+function createTokenSection(tokens) {
+  const columns = {
+    Token: (it) => it.name,
+    Scope: (it) => it.scope,
+    State: (it) => (it.is_revoked ? "revoked" : "valid"),
+    Expires: (it) => formatTime(it.expires_at),
+  };
+  return createListSection("tokens", "Scoped tokens", columns, tokens, (it) => it.id);
 }
 
 function createFailedHostSection(failedHosts) {
@@ -77,7 +113,7 @@ function createFailoverSection(id, title, hostTitle, failovers) {
     "New primary": (it) => it.primary,
     "New backup": (it) => it.backup,
   };
-  return createListSection(id, title, columns, failovers, (it) => `${it.name} ${it.epoch}`);
+  return createListSection(id, title, columns, failovers, (it) => `${it.name} ${it.epoch} ${it.completed_at}`);
 }
 
 function createUnavailableHostSection(hosts) {
@@ -117,10 +153,14 @@ export function createSections(overview) {
     ...createUnavailableHostSection(hosts),
     ...createMatchSection(overview, "lost", "Lost matches"),
     ...createMatchSection(overview, "recovering", "Recovering matches"),
+    ...createShortageSection(overview),
+    ...createPoolSection(overview.pools),
     ...createFailedHostSection(overview.failed_hosts),
     ...createFailoverSection("failovers", "Recent failovers", "Failed host", failovers.filter((it) => !isMigration(it))),
     createRackSection(hosts),
     ...createFailoverSection("migrations", "Recent migrations", "Moved from", failovers.filter(isMigration)),
     ...createMatchSection(overview, "ended", "Ended matches"),
+    ...createEventSection(overview.recent_events),
+    ...createTokenSection(overview.tokens),
   ];
 }

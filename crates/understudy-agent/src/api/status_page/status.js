@@ -9,7 +9,7 @@ const REQUEST_TIMEOUT_MS = 10000;
 const PROBE_INTERVAL_MS = 500;
 const PROBE_TIMEOUT_MS = 1000;
 const OTHER_AGENT_COUNT = 3;
-const WRONG_TOKEN_MESSAGE = "The operator token is missing or wrong.";
+const WRONG_TOKEN_MESSAGE = "The token is missing or wrong, or may not read the status.";
 
 const findElement = (selector) => document.querySelector(selector);
 
@@ -60,7 +60,7 @@ async function fetchOverview(token) {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  if (response.status === 401) return null;
+  if (response.status === 401 || response.status === 403) return null;
   const body = await response.json();
   if (!response.ok) throw new Error(body.message);
   return body;

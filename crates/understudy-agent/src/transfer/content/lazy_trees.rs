@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Mutex;
 use understudy_network::link::Priority;
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::ContentHash;
 
 use super::ContentSource;
-use super::holders::{MAX_QUERY_FILE_COUNT, Peer, list_peers};
+use super::holders::MAX_QUERY_FILE_COUNT;
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
 use crate::host::Host;
-use crate::shard::{SlotView, collect_from_replicas};
+use crate::transfer::images::complete_image;
+use crate::transfer::peers::{Peer, list_peers};
+use crate::transfer_state::tree_copies::TreeCopy;
 
 const COMPLETION_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -32,21 +32,6 @@ const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 const DOWNLOAD_CONCURRENCY: usize = 4;
 
-/// How a tree differs from the system directories of this host.
-#[derive(Default)]
-struct TreeCopy {
-    /// The version of those directories.
-    own_tree: Option<ContentHash>,
-    /// The files that belong in the cache.
-    differences: Vec<ContentReference>,
-    /// When a search last left some of them missing.
-    failed_at: Option<Instant>,
-}
-
-/// The lazy trees that the matches of this host use. Each lock makes those matches share the work.
-#[derive(Default)]
-pub(crate) struct TreeCopies(parking_lot::Mutex<HashMap<ContentHash, Arc<Mutex<TreeCopy>>>>);
-
 /// Copies the files of `tree` that this host lacks, as far as other hosts have them. The system directories
 /// count as they were at most `max_age` ago. `leader` is asked first, and must answer.
 pub(super) async fn complete_tree(
@@ -56,6 +41,9 @@ pub(super) async fn complete_tree(
     leader: Option<Peer>,
     check_space: impl AsyncFnOnce(u64) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    if tree.is_image_tree() {
+        return complete_image(host, tree).await;
+    }
     let (system_files, cache) = (host.system_files.clone(), host.content_cache.clone());
     let own_tree = run_file_operation(FILE_TIMEOUT, move |progress| {
         system_files.capture_tree(max_age, progress, &mut |_| {})
@@ -145,9 +133,7 @@ pub(crate) async fn run_tree_completion(host: Arc<Host>) {
     let mut checked_at = Instant::now();
     loop {
         tokio::time::sleep(COMPLETION_INTERVAL).await;
-        let get_contents = |slot: &SlotView<'_>| slot.replica.get_prerequisites().contents;
-        let mut hosted = collect_from_replicas(&host.mailboxes, get_contents).await;
-        hosted.extend(host.spares.list_contents().into_iter().map(|(_, contents)| contents));
+        let hosted = host.list_hosted_contents().await;
         let contents = hosted.iter().flat_map(|contents| contents.iter());
         let trees: HashMap<_, _> =
             contents.filter(|it| it.is_lazy_tree()).map(|it| (it.hash, it.clone())).collect();

@@ -9,11 +9,11 @@ use understudy_operator::api::MatchInfo;
 use understudy_protocol::ids::Epoch;
 
 use super::QuorumArguments;
-use crate::experiment::{Experiment, list_member_hosts};
+use crate::experiment::Experiment;
 use crate::faults::replica::{Corruption, ReplicaProcess};
 use crate::recording::{AffectedMatch, FailureKind, MemberLoss};
 use crate::report::Report;
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, list_member_hosts};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 

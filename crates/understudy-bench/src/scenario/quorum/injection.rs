@@ -45,14 +45,22 @@ fn list_dying_hosts(testbed: &Testbed, fault: QuorumFault, round_index: usize) -
     }
 }
 
+fn has_deaths(fault: QuorumFault) -> bool {
+    use QuorumFault::*;
+    matches!(
+        fault,
+        TwoHosts | TwoRacks | Zone | FollowerDeath | FollowerDeathWithoutEtcd | LossySurvivor
+    )
+}
+
 fn get_failure_kind(fault: QuorumFault) -> FailureKind {
     use QuorumFault::*;
     match fault {
         TwoHosts => FailureKind::TwoHosts,
         TwoRacks => FailureKind::TwoRacks,
         Zone => FailureKind::Zone,
+        FollowerPause => FailureKind::Pause,
         FollowerDeath
-        | FollowerPause
         | FollowerStalls
         | FollowerLoss
         | FollowerStarvation
@@ -83,10 +91,7 @@ pub(super) async fn inject_fault(
         FollowerDeathWithoutEtcd => experiment.testbed.stop_etcd()?,
         _ => {}
     }
-    if matches!(
-        fault,
-        TwoHosts | TwoRacks | Zone | FollowerDeath | FollowerDeathWithoutEtcd | LossySurvivor
-    ) {
+    if has_deaths(fault) {
         experiment.stop_hosts(&event, &list_dying_hosts(experiment.testbed, fault, round_index))?;
         experiment.get_fault()?.kind = kind;
     } else {
@@ -96,6 +101,7 @@ pub(super) async fn inject_fault(
         FollowerPause => {
             experiment.testbed.signal_host(VICTIM_INDEX, Signal::STOP)?;
             sleep(arguments.stall_duration.unwrap_or(DEFAULT_PAUSE)).await;
+            experiment.get_fault()?.stopped_until = Some(read_wall_time());
             experiment.testbed.signal_host(VICTIM_INDEX, Signal::CONT)?;
         }
         FollowerStalls => {
@@ -122,9 +128,21 @@ pub(super) async fn inject_fault(
     Ok(())
 }
 
-/// Gives the matches the time of P5 to resume, and closes the window of the fault.
-pub(super) async fn observe_recovery(experiment: &mut Experiment<'_>) -> Result<()> {
-    sleep(RECOVERY_LIMIT).await;
+/// Gives the matches the time of P5 to resume, and the time to get all their copies back after a death or
+/// a pause. Then it closes the window of the fault.
+pub(super) async fn observe_recovery(
+    experiment: &mut Experiment<'_>,
+    fault: QuorumFault,
+) -> Result<()> {
+    let deadline = tokio::time::Instant::now() + RECOVERY_LIMIT;
+    if (has_deaths(fault) || fault == QuorumFault::FollowerPause)
+        && let Err(error) = experiment.await_recovery().await
+    {
+        // The players show whether a match is lost.
+        eprintln!("Not all copies are back: {error:#}");
+        experiment.get_fault()?.restaging_time = Some(Duration::MAX);
+    }
+    tokio::time::sleep_until(deadline).await;
     experiment.get_fault()?.ended_at = read_wall_time();
     Ok(())
 }

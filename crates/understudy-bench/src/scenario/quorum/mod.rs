@@ -1,5 +1,5 @@
 //! Faults of several members at once, and of one follower. A match may be lost in them, so each
-//! failure gets a new cluster, and is observed for a fixed time.
+//! failure gets a new cluster.
 
 mod damage;
 mod injection;
@@ -10,20 +10,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use understudy_launcher::LocalHost;
 use understudy_protocol::records::MAX_MEMBER_COUNT;
-use understudy_protocol::spare::SpareMode;
 
 use self::damage::DamageCounts;
 use super::control::ControlOptions;
-use super::latency::{add_reply_defaults, wait_for_match_clocks};
+use super::latency::{add_reply_defaults, report_lagging_clocks, wait_for_match_clocks};
 use super::{ClusterArguments, Environment, get_default_match_count, parse_seconds};
-use crate::experiment::{Experiment, list_member_hosts};
+use crate::experiment::Experiment;
 use crate::history::latency::Measurements;
 use crate::load::plan::{LoadOptions, MatchPlan};
 use crate::recording::Recording;
 use crate::report::Report;
 use crate::report::lateness::LatenessReport;
 use crate::testbed::{ArbiterKind, TestbedOptions};
-use crate::wait::wait_until;
 
 /// The host that a fault of one host hits.
 const VICTIM_INDEX: usize = 0;
@@ -34,8 +32,6 @@ const DEFAULT_HOST_COUNT: usize = 6;
 /// Three zones of three racks.
 const DOMAIN_HOST_COUNT: usize = 9;
 const DEFAULT_ZONE_COUNT: usize = 3;
-/// A busy host takes no fourth copy, so the run continues without it after this time.
-const FOURTH_COPY_TIMEOUT: Duration = Duration::from_secs(15);
 /// The play before a failure, whose latency is the baseline.
 const BASELINE_DURATION: Duration = Duration::from_secs(2);
 
@@ -177,25 +173,6 @@ impl QuorumArguments {
     }
 }
 
-/// Waits until each match has `member_count` members, and returns the number of those that do not in time.
-async fn count_incomplete_matches(
-    experiment: &mut Experiment<'_>,
-    member_count: usize,
-) -> Result<usize> {
-    let mut incomplete_count = 0;
-    let check_members = async || {
-        experiment.refresh_matches().await?;
-        let member_counts = experiment.matches.iter().map(|info| list_member_hosts(info).len());
-        incomplete_count = member_counts.filter(|count| *count < member_count).count();
-        ensure!(incomplete_count == 0, "{incomplete_count} matches lack a member");
-        Ok(())
-    };
-    match wait_until(check_members, FOURTH_COPY_TIMEOUT).await {
-        Err(error) if incomplete_count == 0 => Err(error),
-        _ => Ok(incomplete_count),
-    }
-}
-
 /// The results of all rounds so far.
 #[derive(Default)]
 struct Totals {
@@ -212,10 +189,7 @@ async fn run_round(
     round_index: usize,
     totals: &mut Totals,
 ) -> Result<()> {
-    let has_three_copies = arguments.cluster.second_spares == Some(false)
-        || arguments.load.spare_mode == Some(SpareMode::Pages);
-    let member_count = MAX_MEMBER_COUNT - usize::from(has_three_copies);
-    totals.incomplete_count += count_incomplete_matches(experiment, member_count).await?;
+    totals.incomplete_count += experiment.testbed.wait_until_complete().await?.1;
     wait_for_match_clocks(experiment).await?;
     experiment.load.take_measurements().await?;
     tokio::time::sleep(BASELINE_DURATION).await;
@@ -227,7 +201,7 @@ async fn run_round(
         injection::inject_fault(experiment, arguments, round_index).await?;
     }
     totals.during_fault.merge_measurements(&experiment.load.take_measurements().await?);
-    injection::observe_recovery(experiment).await
+    injection::observe_recovery(experiment, arguments.fault).await
 }
 
 /// Measures the freeze, the lateness of output and the lost matches under one kind of fault.
@@ -253,6 +227,7 @@ pub async fn run_quorum(
         let mut experiment =
             Experiment::start_experiment(&mut testbed, &arguments.load, &plans).await?;
         let outcome = run_round(&mut experiment, arguments, round_index, &mut totals).await;
+        report_lagging_clocks(&experiment, report);
         let mut recording = experiment.load.finish_load(outcome).await?;
         recording.problems.extend(testbed.check_agents().err().map(|error| format!("{error:#}")));
         for recorded in &mut recording.matches {

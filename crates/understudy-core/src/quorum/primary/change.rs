@@ -13,7 +13,7 @@ use crate::quorum::environment::{ArbiterOperation, Claim, End, Environment};
 use crate::quorum::log::LoggedDigest;
 use crate::quorum::members::MemberSet;
 use crate::quorum::state::ReplicaState;
-use crate::quorum::timers::{MAX_RETRY_DELAY, SILENCE_TIMEOUT};
+use crate::quorum::timers::{MAX_RETRY_DELAY, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME};
 
 /// The one change in progress. `quorum.proposed` has its members, if they differ.
 #[derive(Debug)]
@@ -30,6 +30,10 @@ impl Primary {
         if let Some(Change::Claiming(claim)) = &self.change { claim.end } else { None }
     }
 
+    pub fn is_claiming(&self) -> bool {
+        matches!(self.change, Some(Change::Claiming(_)))
+    }
+
     /// Returns whether the record may have an end. Nothing is released or sent from then on.
     pub fn is_ending(&self) -> bool {
         self.get_claimed_end().is_some()
@@ -38,6 +42,11 @@ impl Primary {
     /// Returns the step that `replica` must run for the change in progress.
     pub(super) fn get_step_for_change(&self, replica: ReplicaId) -> Step {
         match (&self.change, self.quorum.proposed) {
+            (_, Some(members))
+                if members.contains(replica) && self.quorum.is_replacing_only_follower() =>
+            {
+                self.last_digest.map_or(Step(0), |digest| digest.entry.step)
+            }
             (Some(Change::Preparing { digest: Some(digest), .. }), Some(members))
                 if members.contains(replica) =>
             {
@@ -82,24 +91,40 @@ impl Primary {
             && !self.votes.is_output_disputed()
     }
 
-    /// Returns whether the match has all its copies, and nothing is left to repair.
-    pub fn is_settled(&self, state: &ReplicaState) -> bool {
+    /// Returns whether the match has all its copies, and nothing is left to repair. A former member that
+    /// is silent may still be kept for a vote.
+    pub fn has_all_copies(&self, state: &ReplicaState) -> bool {
         self.change.is_none()
             && self.counts == state.configuration.counts
-            && self.followers.len() + 1 == state.settings.member_count
+            && state.configuration.members.len() >= state.settings.member_count
             && self.followers.iter().all(|follower| {
-                self.quorum.current.contains(follower.get_id())
-                    && self.can_verify(follower)
-                    && follower.comparison.memory.is_open()
-                    && follower.departure.is_none()
+                match self.quorum.current.contains(follower.get_id()) {
+                    true => {
+                        self.can_verify(follower)
+                            && follower.comparison.memory.is_open()
+                            && follower.departure.is_none()
+                    }
+                    false => follower.condition == Condition::Silent,
+                }
             })
+    }
+
+    /// Returns whether the match has all its copies, and no learner.
+    pub(super) fn is_settled(&self, state: &ReplicaState) -> bool {
+        self.followers.len() + 1 == state.configuration.members.len() && self.has_all_copies(state)
     }
 
     pub(super) fn describe_candidate(&self, now: HostTime, follower: &Progress) -> Candidate {
         let is_member = self.quorum.current.contains(follower.get_id());
+        // A copy can reach a restarted host before that has reported its earlier member as gone.
+        let shares_host = |member: &Progress| {
+            member.condition != Condition::Gone
+                && member.member.host.name == follower.member.host.name
+        };
         let is_eligible = is_member
             || (follower.comparison.output.get_equal_step().is_some()
-                && follower.departure.is_none());
+                && follower.departure.is_none()
+                && !self.list_members().any(shares_host));
         let capability = match follower.condition {
             _ if !follower.can_store_log() => Capability::Nothing,
             Condition::Stalled => Capability::Storage,
@@ -113,10 +138,17 @@ impl Primary {
             _ if is_expired => Tenure::Expired,
             None => Tenure::Staying,
             Some(Departure::Eviction) => Tenure::Expired,
-            Some(Departure::Drain) if self.copies.lacks_host => Tenure::Expired,
+            // One without a usable process is not repaired, and such repairs can delay every search.
+            Some(Departure::Drain)
+                if self.copies.lacks_successor_host || follower.is_process_unusable() =>
+            {
+                Tenure::Expired
+            }
             Some(Departure::Drain | Departure::Migration(None)) => Tenure::Replaceable(None),
             Some(Departure::Migration(Some(name))) => {
-                let target = self.followers.iter().find(|it| it.member.host.name == *name);
+                let target = (self.followers.iter())
+                    .filter(|it| !self.quorum.current.contains(it.get_id()))
+                    .find(|it| it.member.host.name == *name);
                 target.map_or(Tenure::Staying, |target| Tenure::Replaceable(Some(target.get_id())))
             }
         };
@@ -132,16 +164,35 @@ impl Primary {
         if self.votes.is_output_disputed() || self.votes.winning_learner.is_some() {
             return Some([state.get_id(), self.votes.winning_learner?].into_iter().collect());
         }
-        let candidates: SmallVec<[_; 8]> =
+        let mut candidates: SmallVec<[_; 8]> =
             self.followers.iter().map(|it| self.describe_candidate(now, it)).collect();
+        candidates.sort_by_key(|it| state.configuration.find_member_index(it.replica));
         plan_members(state.get_id(), &candidates, state.settings.member_count)
             .filter(|members| !members.has_same_members(&self.quorum.current))
+            .or_else(|| self.plan_exchange(state))
+    }
+
+    /// Returns the present members in a new order, if one has named the host of a later one.
+    fn plan_exchange(&self, state: &ReplicaState) -> Option<MemberSet> {
+        let find_index = |it: &Progress| state.configuration.find_member_index(it.get_id());
+        let (index, target_index) = self.list_members().find_map(|member| {
+            let name = member.get_target_name()?;
+            let target = self.list_members().find(|it| it.member.host.name == name)?;
+            let (index, target_index) = (find_index(member)?, find_index(target)?);
+            (index < target_index
+                && target.condition == Condition::Responsive
+                && target.departure.is_none())
+            .then_some((index, target_index))
+        })?;
+        let mut replicas = SmallVec::<[_; 4]>::from_slice(self.quorum.current.get_replicas());
+        replicas.swap(index, target_index);
+        Some(replicas.into_iter().collect())
     }
 
     /// Returns the end that this primary records now.
     fn find_end(&self, now: HostTime, state: &ReplicaState) -> Option<End> {
         if self.is_unrecoverable() {
-            return Some(End::Loss);
+            return Some(state.find_released_exit().map_or(End::Loss, End::Exit));
         }
         let process = state.process.as_ref().filter(|it| {
             it.get_executed_step() == state.log.get_end().step
@@ -172,11 +223,12 @@ impl Primary {
             }
             return;
         }
-        if !matches!(self.change, Some(Change::Claiming(_))) {
+        state.arbiter.is_read_requested |= self.may_have_missed_takeover(now, state);
+        if !self.is_claiming() {
             self.prepare_claim(now, state, environment);
         }
         if let Some(Change::Claiming(claim)) = &self.change
-            && state.can_send_request(now)
+            && state.can_send_write(now)
         {
             let is_restoration = !state.is_stored() && state.configuration.revision != Revision(0);
             let create_operation =
@@ -184,6 +236,25 @@ impl Primary {
             let is_urgent = !self.is_protected() || self.backup.is_none();
             state.send_request(environment, create_operation(claim.clone()), is_urgent);
         }
+    }
+
+    /// Returns whether only the record can tell this primary of a later epoch, and is due to be read.
+    fn may_have_missed_takeover(&self, now: HostTime, state: &ReplicaState) -> bool {
+        let is_absent = |member: &Progress| {
+            member.unresponsive_since.is_some_and(|since| now - since > SLOW_TAKEOVER_TIME)
+        };
+        // A member may have failed between its claim and its seal. New players then follow the record to it.
+        let is_record_stale = || {
+            state.can_send_request(now)
+                && state.arbiter.confirmed_at.is_none_or(|it| now - it > 2 * SLOW_TAKEOVER_TIME)
+        };
+        // A successor may have replaced all replicas that this primary knows.
+        state.is_stored()
+            && (self.list_members().all(is_absent)
+                || (self
+                    .list_members()
+                    .any(|it| it.condition == Condition::Silent && is_absent(it))
+                    && is_record_stale()))
     }
 
     fn prepare_claim(
@@ -222,8 +293,10 @@ impl Primary {
                     self.get_member_value(replica, u64::MAX, Progress::get_matched_offset)
                 });
                 let round_trip = followers().map(|it| it.round_trip.mean).max().unwrap_or_default();
-                if held_offset >= *required_offset
-                    && followers().any(|it| it.check_digest(*digest) == Some(true))
+                // A new order changes no quorum.
+                if members.has_same_members(&self.quorum.current)
+                    || (held_offset >= *required_offset
+                        && followers().any(|it| it.check_digest(*digest) == Some(true)))
                 {
                     self.start_claim(state, members);
                 } else if is_protected && now - *started_at > MAX_RETRY_DELAY + 4 * round_trip {
@@ -241,7 +314,11 @@ impl Primary {
 
     fn start_claim(&mut self, state: &ReplicaState, members: MemberSet) {
         let removed = self.list_members().find(|member| !members.contains(member.get_id()));
-        let cause = removed.map_or(state.configuration.cause, |removed| match removed.departure {
+        let is_exchange =
+            members != self.quorum.current && members.has_same_members(&self.quorum.current);
+        let cause =
+            if is_exchange { ReconfigurationCause::Migration } else { state.configuration.cause };
+        let cause = removed.map_or(cause, |removed| match removed.departure {
             Some(_) => ReconfigurationCause::Migration,
             None if removed.comparison.is_outvoted() => ReconfigurationCause::Drift,
             None => ReconfigurationCause::BackupLost,

@@ -3,13 +3,14 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{ReplicaId, Step};
 use understudy_protocol::replication::{DigestEntry, Entry, ProgramState};
 use understudy_protocol::time::HostTime;
 
 use super::progress::{Condition, Progress};
 use super::{Authority, MAX_BACKLOG_BYTES, Primary};
 use crate::quorum::log::LoggedDigest;
+use crate::quorum::members::{JointQuorum, MemberSet};
 use crate::quorum::process::StepResult;
 use crate::quorum::release::find_binding_digest;
 use crate::quorum::state::ReplicaState;
@@ -30,7 +31,7 @@ pub(super) fn find_binding_digest_with(
 
 impl Primary {
     /// Returns the last digest entry that may have been released, by all that this primary knows.
-    pub(super) fn find_binding_digest(&self, state: &ReplicaState) -> Option<LoggedDigest> {
+    pub fn find_binding_digest(&self, state: &ReplicaState) -> Option<LoggedDigest> {
         find_binding_digest_with(state, &self.followers)
     }
 
@@ -67,6 +68,7 @@ impl Primary {
             state.process.as_mut().filter(|_| self.authority == Authority::Established)
         {
             process.certification_position = None;
+            self.adopted_step = binding.map_or(Step(0), |digest| digest.entry.step);
         }
     }
 
@@ -84,8 +86,20 @@ impl Primary {
             self.flushed_offset = self.start_offset;
             self.cancel_preparation();
             (self.last_digest, self.pending_digests) = (binding, Default::default());
+            self.followers.iter_mut().for_each(|follower| follower.named_digest = None);
         }
         binding
+    }
+
+    /// Retracts the unreleased digest entries once results differ. A vote can last long, and an entry whose author
+    /// and verifier die meanwhile would bind the intact members to a result that they may not have.
+    pub(super) fn retract_disputed_digests(&mut self, state: &mut ReplicaState) {
+        if self.votes.is_output_disputed()
+            && self.pending_digests.get_oldest().is_some()
+            && self.followers.iter().any(|it| it.comparison.output.is_differing())
+        {
+            self.retract_void_digests(state);
+        }
     }
 
     /// Returns whether `follower` is an independent execution that agrees with this primary so far.
@@ -100,7 +114,7 @@ impl Primary {
     fn list_verifiers(&self) -> impl Iterator<Item = &Progress> {
         self.followers
             .iter()
-            .filter(|it| self.quorum.is_certain_member(it.get_id()) && self.can_verify(it))
+            .filter(|it| self.quorum.is_eligible_verifier(it.get_id()) && self.can_verify(it))
     }
 
     /// Returns the verifier that will probably answer first, among those that satisfy `predicate`.
@@ -117,9 +131,12 @@ impl Primary {
         }
     }
 
+    pub fn is_log_full(state: &ReplicaState) -> bool {
+        state.log.get_end().position.offset - state.get_released_offset() >= MAX_BACKLOG_BYTES
+    }
+
     pub fn can_append_record(&self, state: &ReplicaState) -> bool {
         let last = state.log.get_end();
-        let held_bytes = last.position.offset - state.get_released_offset();
         self.authority == Authority::Established
             && state.process.as_ref().is_some_and(|process| {
                 process.get_executed_step() == last.step
@@ -129,7 +146,7 @@ impl Primary {
             && !self.votes.is_output_disputed()
             && state.end_requested_at.is_none()
             && !self.is_ending()
-            && held_bytes < MAX_BACKLOG_BYTES
+            && !Self::is_log_full(state)
             && (self.resumed_at == HostTime(0) || self.is_confirmed_since(self.resumed_at))
     }
 
@@ -141,6 +158,14 @@ impl Primary {
         }
     }
 
+    /// All followers get the record at once, since a commit waits for their copies of the file.
+    pub fn append_file_record(&mut self, state: &mut ReplicaState, record: &[u8]) {
+        assert!(self.can_append_record(state));
+        self.backup_boundary = state.log.append_entry(&Entry::FileRecord(record));
+        (self.flushed_offset, self.deferred_follower) =
+            (self.backup_boundary.position.offset, None);
+    }
+
     pub fn record_step_result(
         &mut self,
         now: HostTime,
@@ -150,6 +175,9 @@ impl Primary {
         self.has_output |= result.has_output || result.program_state != ProgramState::Running;
         state.timers.start_timer(Timer::Digest, now + MAX_DIGEST_DELAY);
         self.measure_step_lag(now, state);
+        if let Some(process) = &state.process {
+            self.votes.record_step(now, process.get_executed_step());
+        }
     }
 
     fn is_confirmed(followers: &[Progress], digest: &LoggedDigest) -> bool {
@@ -162,6 +190,18 @@ impl Primary {
         })
     }
 
+    /// Returns whether a follower has reproduced `digest` in each set of members that the record may name.
+    fn is_verified(followers: &[Progress], quorum: JointQuorum, digest: &LoggedDigest) -> bool {
+        let has_witness = |members: MemberSet| {
+            members.contains(digest.entry.verifier)
+                || (followers.iter().filter(|it| members.contains(it.get_id())))
+                    .any(|follower| follower.check_digest(Some(*digest)) == Some(true))
+        };
+        Self::is_confirmed(followers, digest)
+            && has_witness(quorum.current)
+            && quorum.proposed.is_none_or(has_witness)
+    }
+
     /// Releases the last digest entry that is committed and that its verifier has confirmed.
     pub(super) fn release_digests(&mut self, now: HostTime, state: &mut ReplicaState) {
         let Some(oldest) = self.pending_digests.get_oldest().copied() else { return };
@@ -169,7 +209,13 @@ impl Primary {
             return;
         }
         let committed_offset = self.find_quorum_value(u64::MAX, Progress::get_matched_offset);
-        let is_confirmed = |digest: &LoggedDigest| Self::is_confirmed(&self.followers, digest);
+        self.pending_digests.record_deliveries(now, |digest| {
+            let verifier = self.followers.iter().find(|it| it.get_id() == digest.entry.verifier);
+            verifier.map_or(0, Progress::get_matched_offset).min(committed_offset)
+                >= digest.position.offset
+        });
+        let is_confirmed =
+            |digest: &LoggedDigest| Self::is_verified(&self.followers, self.quorum, digest);
         let Some(digest) = self.pending_digests.release_digests(committed_offset, is_confirmed)
         else {
             return;
@@ -182,12 +228,20 @@ impl Primary {
             self.backup = Some(digest.entry.verifier);
             self.choose_backup();
         }
-        self.measure_commit_delay(now, oldest.appended_at);
+        self.measure_commit_delay(now, oldest.delivered_at.unwrap_or(now) - oldest.appended_at);
+    }
+
+    pub(super) fn has_run_adopted_log(&self, state: &ReplicaState) -> bool {
+        state.process.as_ref().is_some_and(|process| {
+            process.get_executed_step() >= state.log.find_boundary(self.start_offset).step
+        })
     }
 
     /// Appends a digest entry for new steps, and a further one if a verifier is late.
     pub(super) fn append_digests(&mut self, now: HostTime, state: &mut ReplicaState) {
+        // Followers compare digest entries in order, so their steps never decrease, retracted ones included.
         if self.authority != Authority::Established
+            || !self.has_run_adopted_log(state)
             || self.votes.is_output_disputed()
             || self.is_ending()
         {
@@ -195,10 +249,15 @@ impl Primary {
         }
         let is_due = self.has_output || state.timers.has_expired(Timer::Digest, now);
         if let Some(backup) = self.backup.filter(|_| is_due) {
+            self.choose_deferred_follower(now, state);
             self.append_digest(now, state, backup);
         }
-        let unverified =
-            self.pending_digests.find_unverified(|it| Self::is_confirmed(&self.followers, it));
+        // A further verifier may have been named for a step that has been released since.
+        let released_step =
+            (state.get_released_offset() > self.start_offset).then_some(state.released_step);
+        let unverified = self.pending_digests.find_unverified(released_step, |it| {
+            Self::is_verified(&self.followers, self.quorum, it)
+        });
         let Some(step) = unverified.map(|pending| pending.digest.entry.step) else {
             return state.timers.stop_timer(Timer::Verification);
         };
@@ -208,15 +267,31 @@ impl Primary {
         let named_at = self.list_verifiers().filter(|it| is_named(it)).filter_map(|follower| {
             self.pending_digests.find_first_request(follower.get_id(), step)
         });
-        let round_trip =
-            self.list_verifiers().map(|it| it.round_trip.mean).min().unwrap_or(Duration::ZERO);
-        let timeout = round_trip + VERIFICATION_TIMEOUT;
+        let timeout = self.compute_verification_timeout();
         let deadline = named_at.max().map_or(now, |named_at| named_at + timeout);
         state.timers.set_timer(Timer::Verification, deadline);
         if let Some(verifier) = self.find_best_verifier(|it| now >= deadline && !is_named(it)) {
+            self.deferred_follower = None;
             self.append_digest(now, state, verifier);
             state.timers.set_timer(Timer::Verification, now + timeout);
         }
+    }
+
+    /// Returns the time after which the answer to a digest entry is late.
+    pub(super) fn compute_verification_timeout(&self) -> Duration {
+        let round_trip = self.list_verifiers().map(|it| it.round_trip.mean).min();
+        round_trip.unwrap_or(Duration::ZERO) + VERIFICATION_TIMEOUT
+    }
+
+    /// Returns whether the oldest digest entry lacks a commit quorum, and is not late yet.
+    pub fn is_awaiting_commit(&self, now: HostTime, state: &ReplicaState) -> bool {
+        self.pending_digests.get_oldest().is_some_and(|oldest| {
+            now < oldest.appended_at + VERIFICATION_TIMEOUT
+                && state.timers.is_running(Timer::Verification, now)
+                && self.followers.iter().all(Progress::is_stream_complete)
+                && self.find_quorum_value(u64::MAX, Progress::get_matched_offset)
+                    < oldest.digest.position.offset
+        })
     }
 
     fn append_digest(&mut self, now: HostTime, state: &mut ReplicaState, verifier: ReplicaId) {

@@ -41,6 +41,9 @@ pub(super) struct Comparison {
     pub verified_position: Option<ScanPosition>,
     /// Whether the process is independent of that of the primary.
     pub is_certified: bool,
+    /// For a copy that was certified while all voters were absent: where its comparison with one would end.
+    /// Until then it verifies, but its memory does not support that of the primary.
+    pub waived_position: Option<ScanPosition>,
 }
 
 impl Comparison {

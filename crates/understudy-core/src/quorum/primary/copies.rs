@@ -1,9 +1,9 @@
 //! Learners, the snapshots that create or repair a follower, and their certification.
 
 use smallvec::SmallVec;
-use understudy_protocol::ids::{Epoch, ReplicaId};
+use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::records::Member;
-use understudy_protocol::replication::Departure;
+use understudy_protocol::replication::{Departure, EntryPosition};
 use understudy_protocol::time::HostTime;
 
 use super::drift::Divergence;
@@ -11,13 +11,13 @@ use super::membership::Tenure;
 use super::progress::{Condition, Progress};
 use super::{Authority, Primary};
 use crate::detector::PeerHealth;
-use crate::quorum::environment::{CopyRequest, Environment};
+use crate::quorum::environment::{CopyRequest, Environment, LearnerRequest};
 use crate::quorum::snapshot::Snapshot;
 use crate::quorum::state::ReplicaState;
 use crate::quorum::timers::{
     Backoff, KEEPALIVE_INTERVAL, MAX_BACKGROUND_REPAIR_DELAY, MAX_MEMORY_REPAIR_DELAY,
-    MAX_URGENT_REPAIR_DELAY, MIN_BACKGROUND_REPAIR_DELAY, MIN_URGENT_REPAIR_DELAY, SILENCE_TIMEOUT,
-    VOTE_TIMEOUT,
+    MAX_URGENT_REPAIR_DELAY, MIN_BACKGROUND_REPAIR_DELAY, MIN_COPY_DELAY, MIN_MEMORY_REPAIR_DELAY,
+    MIN_URGENT_REPAIR_DELAY, QUORUM_TIMEOUT, SILENCE_TIMEOUT, VOTE_TIMEOUT,
 };
 
 /// The bound on members and learners besides the primary. The oldest silent learner gives way.
@@ -45,11 +45,15 @@ struct Copy {
 pub(super) struct Copies {
     current: Option<Copy>,
     next_attempt_at: HostTime,
+    /// The earliest time of the next search for a host, after one that has found none.
+    next_search_at: HostTime,
     urgent_backoff: Backoff,
     background_backoff: Backoff,
     /// Whether the latest search found no host for a learner.
     pub lacks_host: bool,
-    /// The latest learner that could not load a snapshot.
+    /// Whether that search was for the successor of a member that departs.
+    pub lacks_successor_host: bool,
+    /// The latest learner that could not load a snapshot, or the latest member that its host has evicted.
     rejected_learner: Option<ReplicaId>,
     /// Whether the driver has asked for the first follower of a new match.
     is_start_requested: bool,
@@ -71,12 +75,11 @@ impl Copies {
 
     /// Notes that a follower was outvoted.
     pub fn delay_repair(&mut self, now: HostTime, divergence: Divergence) {
-        let max_delay = if divergence == Divergence::Memory {
-            MAX_MEMORY_REPAIR_DELAY
-        } else {
-            MAX_BACKGROUND_REPAIR_DELAY
+        let (min_delay, max_delay) = match divergence {
+            Divergence::Memory => (MIN_MEMORY_REPAIR_DELAY, MAX_MEMORY_REPAIR_DELAY),
+            _ => (MIN_BACKGROUND_REPAIR_DELAY, MAX_BACKGROUND_REPAIR_DELAY),
         };
-        self.background_backoff.record_event(now, MIN_BACKGROUND_REPAIR_DELAY, max_delay);
+        self.background_backoff.record_event(now, min_delay, max_delay);
         if divergence == Divergence::Output {
             self.urgent_backoff.record_event(now, MIN_URGENT_REPAIR_DELAY, MAX_URGENT_REPAIR_DELAY);
         }
@@ -89,9 +92,18 @@ impl Progress {
             && (self.is_process_unusable() || self.comparison.is_outvoted())
     }
 
-    /// Returns whether its memory digests can certify a copy of the primary.
-    pub(super) fn is_witness(&self) -> bool {
-        self.is_voter() && self.condition == Condition::Responsive && !self.comparison.is_outvoted()
+    fn has_lost_process(&self, environment: &impl Environment) -> bool {
+        self.condition == Condition::Responsive
+            && self.is_process_missing()
+            && !self.comparison.is_outvoted()
+            && !self.has_failed_copy
+            && self.departure.is_none()
+            && environment.get_health(self.member.host.agent) != PeerHealth::Failed
+    }
+
+    /// Returns the host that its request to leave names.
+    pub(super) fn get_target_name(&self) -> Option<&str> {
+        self.departure.as_ref()?.0.get_host_name()
     }
 }
 
@@ -137,6 +149,35 @@ impl Primary {
         }
     }
 
+    pub fn cancel_copy(&mut self, id: u64) {
+        self.copies.current.take_if(|copy| copy.request.id == id);
+    }
+
+    pub fn request_replacement(
+        &mut self,
+        now: HostTime,
+        replica: ReplicaId,
+        departure: &Departure,
+    ) {
+        let Some(follower) = self.find_follower_mut(replica) else { return };
+        let (current, requested_at) =
+            follower.departure.get_or_insert_with(|| (departure.clone(), now));
+        if current == departure {
+            *requested_at = now;
+        }
+        // As a member, it would exceed the capacity of its host again.
+        if *departure == Departure::Eviction {
+            self.copies.rejected_learner = Some(replica);
+        }
+    }
+
+    pub fn are_members_stable(&self) -> bool {
+        self.copies.current.is_none()
+            && self.change.is_none()
+            && (self.followers.iter())
+                .all(|it| !self.is_learner(it) && self.can_verify(it) && it.departure.is_none())
+    }
+
     fn is_learner(&self, follower: &Progress) -> bool {
         !self.quorum.is_possible_member(follower.get_id())
     }
@@ -174,9 +215,10 @@ impl Primary {
     ) -> bool {
         let is_target = self.copies.current.as_ref().is_some_and(|it| it.request.target == *member);
         let shares_host = |other: &Member| other.host.name == member.host.name;
-        if !is_target
-            && self.copies.current.as_ref().is_some_and(|it| shares_host(&it.request.target))
-        {
+        let rival_copy = (self.copies.current.as_ref())
+            .filter(|copy| !is_target && shares_host(&copy.request.target));
+        let (has_rival, rival_stage) = (rival_copy.is_some(), rival_copy.map(|copy| copy.stage));
+        if rival_stage.is_some_and(|stage| stage != Stage::Requested) {
             return self.find_follower(member.replica).is_some();
         }
         let is_needed = self.count_working_followers() + 1 < state.settings.member_count
@@ -186,47 +228,10 @@ impl Primary {
                 .followers
                 .iter()
                 .any(|it| it.condition != Condition::Gone && shares_host(&it.member));
+        // A new copy on its host waits for it to leave, and would take longer than its log.
+        self.copies.current.take_if(|_| has_rival && is_needed);
         (is_target || is_needed || self.find_follower(member.replica).is_some())
             && self.insert_learner(now, member)
-    }
-
-    /// Certifies each copy whose whole memory has matched that of a witness, or for which none is left.
-    pub(super) fn certify_copies(&mut self, state: &ReplicaState) {
-        if self.votes.is_output_disputed() || self.authority != Authority::Established {
-            return;
-        }
-        // A program that has ended computes no memory digest, and reads its memory no more.
-        let has_ended = state.find_released_exit().is_some();
-        for index in 0..self.followers.len() {
-            let copy = &self.followers[index];
-            if copy.comparison.is_certified
-                || !copy.comparison.memory.is_open()
-                || copy.comparison.output.get_equal_step().is_none()
-            {
-                continue;
-            }
-            let end = copy.get_process().and_then(|process| process.certification_position);
-            let has_matched = |follower: &Progress| follower.comparison.verified_position >= end;
-            let mut witnesses = self.followers.iter().filter(|it| it.is_witness()).peekable();
-            self.followers[index].comparison.is_certified = has_ended
-                || witnesses.peek().is_none()
-                || (has_matched(copy) && witnesses.any(has_matched));
-        }
-    }
-
-    /// Returns whether a copy waits for further memory digests.
-    pub fn needs_memory_scan(&self, state: &ReplicaState) -> bool {
-        let position = state
-            .process
-            .as_ref()
-            .and_then(|it| it.history.memory_digests.back())
-            .map(|it| it.position);
-        !self.votes.is_memory_disputed()
-            && self.followers.iter().any(|follower| {
-                !follower.comparison.is_certified
-                    && !follower.comparison.is_outvoted()
-                    && follower.get_process().is_some_and(|it| it.certification_position > position)
-            })
     }
 
     /// The record shows an undecided vote before its winner overwrites the other results.
@@ -241,48 +246,123 @@ impl Primary {
 
     /// Returns whether a snapshot may replace the process of `follower`. Until the start entry is
     /// committed, a later primary can adopt an entry that only the process of its verifier has reproduced.
+    /// That does not matter if the snapshot has the same result.
     fn may_overwrite(&self, state: &ReplicaState, follower: &Progress) -> bool {
-        let attested_epoch = follower.execution.map(|it| it.attestations.get_latest().epoch);
+        let has_result = |position: EntryPosition| {
+            let digest =
+                state.log.find_digest(position.offset).filter(|it| it.position == position);
+            position <= state.released.map(|it| it.position).unwrap_or_default()
+                || (digest.zip(state.process.as_ref()))
+                    .is_some_and(|(digest, process)| process.has_reproduced(&digest.entry))
+        };
+        // The adopted records may make a drifted process fail, although it has reproduced the binding entry.
+        if follower.is_ahead_of_log() && !self.has_run_adopted_log(state) {
+            return false;
+        }
+        let attested = follower.execution.map(|it| it.attestations.get_latest());
         follower.is_process_missing()
-            || attested_epoch.is_some_and(|epoch| epoch == Epoch(0) || epoch == state.get_epoch())
+            || attested.is_some_and(|it| it.epoch == state.get_epoch() || has_result(it))
             || self.find_quorum_value(u64::MAX, Progress::get_matched_offset) >= self.start_offset
     }
 
-    /// Returns whether a new learner is needed, and on which host if that is prescribed.
-    fn find_vacancy(
+    /// Lists the followers that need no successor.
+    fn list_staying_followers(
         &self,
         now: HostTime,
         state: &ReplicaState,
         is_urgent: bool,
-    ) -> Option<Option<&str>> {
-        let named_host = self.list_members().find_map(|member| match &member.departure {
-            Some((Departure::Migration(Some(name)), _)) => Some(name.as_str()),
-            _ => None,
-        });
-        if named_host.is_some_and(|name| !self.list_peers().any(|peer| peer.host.name == name))
-            && !is_urgent
-        {
-            return Some(named_host);
-        }
+    ) -> impl Iterator<Item = &Progress> {
         // A silent member probably returns, so it is replaced only once it has expired or players wait.
-        let staying_count = (self.followers.iter())
-            .filter(|it| !is_urgent || !it.needs_snapshot() || self.may_overwrite(state, it))
-            .filter(|follower| match self.describe_candidate(now, follower).tenure {
-                Some(Tenure::Staying) if !is_urgent => true,
+        (self.followers.iter())
+            .filter(move |it| !is_urgent || !it.needs_snapshot() || self.may_overwrite(state, it))
+            .filter(move |follower| match self.describe_candidate(now, follower).tenure {
+                Some(Tenure::Staying) if !is_urgent => follower.condition != Condition::Stalled,
                 None if follower.departure.is_some() => false,
+                None if !is_urgent && follower.condition == Condition::Silent => {
+                    now - follower.last_received_at < MIN_COPY_DELAY
+                }
                 None | Some(Tenure::Staying) => follower.condition == Condition::Responsive,
                 Some(Tenure::Replaceable(_) | Tenure::Expired) => false,
             })
-            .count();
+    }
+
+    fn count_vacancies(&self, now: HostTime, state: &ReplicaState, is_urgent: bool) -> usize {
         // The record of a new match is created with its first follower.
         let member_count = if state.is_stored() { state.settings.member_count } else { 2 };
-        (staying_count + 1 < member_count).then_some(None)
+        member_count.saturating_sub(self.list_staying_followers(now, state, is_urgent).count() + 1)
+    }
+
+    /// Returns a member that waits for a copy on the host that it has named. An urgent copy goes there only
+    /// if it would otherwise overwrite that member, since a program that always drifts gets no other copy.
+    fn find_migrating_member(&self, state: &ReplicaState, is_urgent: bool) -> Option<&Progress> {
+        let has_replica = |name: &str| {
+            self.list_peers().chain([&state.identity]).any(|peer| peer.host.name == name)
+        };
+        self.list_members()
+            .filter(|it| !is_urgent || it.needs_snapshot())
+            .find(|it| it.get_target_name().is_some_and(|name| !has_replica(name)))
+    }
+
+    fn needs_learner(&self, now: HostTime, state: &ReplicaState, is_urgent: bool) -> bool {
+        self.count_vacancies(now, state, is_urgent) > 0
+            || self.find_migrating_member(state, is_urgent).is_some()
+    }
+
+    /// Returns a learner on a named host, or else one for a vacancy.
+    fn search_learner(
+        &mut self,
+        now: HostTime,
+        state: &ReplicaState,
+        environment: &mut impl Environment,
+        is_urgent: bool,
+    ) -> Option<Member> {
+        let mut choose_learner = |replaced: Option<&Progress>| {
+            let existing = self.followers.iter().filter(|it| it.condition != Condition::Gone);
+            let staying = (self.list_staying_followers(now, state, is_urgent))
+                .filter(|it| Some(it.get_id()) != replaced.map(Progress::get_id));
+            let excluded: SmallVec<[_; 8]> =
+                existing.map(|it| &it.member).chain([&state.identity]).collect();
+            let staying: SmallVec<[_; 8]> =
+                [&state.identity].into_iter().chain(staying.map(|it| &it.member)).collect();
+            environment.choose_learner(&LearnerRequest {
+                excluded: &excluded,
+                staying: &staying,
+                replaced: replaced.and_then(|it| Some((&it.member, &it.departure.as_ref()?.0))),
+                member_index: (replaced
+                    .and_then(|it| state.configuration.find_member_index(it.get_id())))
+                .unwrap_or(staying.len()),
+                is_urgent,
+            })
+        };
+        let migrating = self.find_migrating_member(state, is_urgent);
+        let departing = self.list_members().find(|member| {
+            !is_urgent
+                && self.describe_candidate(now, member).tenure == Some(Tenure::Replaceable(None))
+        });
+        let vacancy_count = self.count_vacancies(now, state, is_urgent);
+        let learner = (migrating.and_then(|it| choose_learner(Some(it))))
+            .or_else(|| choose_learner(Some(departing.filter(|_| vacancy_count > 0)?)))
+            .or_else(|| {
+                (vacancy_count > departing.iter().count()).then(|| choose_learner(None))?
+            });
+        self.copies.lacks_successor_host = learner.is_none() && departing.is_some();
+        self.copies.lacks_host = learner.is_none();
+        if learner.is_none() {
+            self.copies.next_search_at =
+                now + if is_urgent { KEEPALIVE_INTERVAL } else { SILENCE_TIMEOUT };
+        }
+        learner
     }
 
     fn drop_learners(&mut self, now: HostTime, state: &ReplicaState) {
-        let working_members =
-            self.list_members().filter(|it| self.can_verify(it) && it.departure.is_none());
-        let is_full = working_members.count() + 1 >= state.settings.member_count;
+        let working_members = (self.list_members())
+            .filter(|it| self.can_verify(it) && it.departure.is_none() && !it.has_failed_copy);
+        let is_full = working_members.count() + 1 >= state.settings.member_count
+            && !self.can_absent_voters_prevail();
+        // Two members have no majority, so a dispute between them does not wait for a silent former member.
+        let is_disputed_pair = state.settings.member_count == 2
+            && self.votes.is_output_disputed()
+            && self.list_members().any(|it| it.condition == Condition::Responsive);
         let (quorum, rejected_learner) = (self.quorum, &mut self.copies.rejected_learner);
         self.followers.retain(|follower| {
             if quorum.is_possible_member(follower.get_id()) {
@@ -298,9 +378,11 @@ impl Primary {
             let is_informed = follower.revision == Some(state.configuration.revision);
             let is_surplus =
                 is_full && (is_informed || follower.condition != Condition::Responsive);
-            let is_expired =
-                follower.unresponsive_since.is_some() && now - follower.heard_at >= VOTE_TIMEOUT;
+            let is_expired = follower.unresponsive_since.is_some()
+                && (now - follower.last_received_at >= VOTE_TIMEOUT
+                    || (follower.has_host_failed && state.absences.is_overdue(follower.get_id())));
             !(is_surplus
+                || (is_disputed_pair && follower.condition == Condition::Silent)
                 || is_expired
                 || follower.condition == Condition::Gone
                 || *rejected_learner == Some(follower.get_id()))
@@ -308,11 +390,23 @@ impl Primary {
     }
 
     /// Returns whether players wait for a copy, since not even a learner that stays can verify.
-    fn lacks_any_verifier(&self) -> bool {
+    pub(super) fn lacks_any_verifier(&self) -> bool {
         !self
             .followers
             .iter()
             .any(|it| self.can_verify(it) && (it.departure.is_none() || !self.is_learner(it)))
+    }
+
+    /// Returns whether several members answer, and the log reaches none. It would not reach a new copy
+    /// either, so the hand-over gets time to succeed while they are still members.
+    fn is_log_undeliverable(&self, now: HostTime) -> bool {
+        self.list_members().count() >= 2
+            && self.frozen_since.is_none_or(|since| now - since < 2 * QUORUM_TIMEOUT)
+            && self.list_members().all(|it| {
+                it.condition == Condition::Silent
+                    && !it.has_host_failed
+                    && now - it.last_received_at < 2 * KEEPALIVE_INTERVAL
+            })
     }
 
     /// Ends the copy that is complete or futile, and requests the next.
@@ -323,7 +417,7 @@ impl Primary {
         environment: &mut impl Environment,
     ) {
         if self.copies.current.is_none() && self.is_settled(state) {
-            self.copies.lacks_host = false;
+            (self.copies.lacks_host, self.copies.lacks_successor_host) = (false, false);
             return;
         }
         self.drop_learners(now, state);
@@ -334,14 +428,27 @@ impl Primary {
             let is_over = follower.and_then(|it| it.execution).map(|it| it.snapshot_count)
                 > copy.snapshot_count
                 || environment.get_health(target.host.agent) == PeerHealth::Failed
+                // A follower that returns without its process has most pages, so its repair is shorter.
+                || (stage == Stage::Requested
+                    && !copy.request.is_in_place
+                    && self.followers.iter().any(|it| it.has_lost_process(&*environment) && self.may_overwrite(state, it)))
+                || (stage == Stage::Requested && self.authority == Authority::Refuted)
                 || match (stage, follower) {
                     (Stage::Delivered(_, delivered_at), _) => {
                         now - delivered_at > 2 * SILENCE_TIMEOUT
                     }
-                    (_, Some(follower)) => copy.request.is_in_place && !follower.needs_snapshot(),
-                    (_, None) => {
+                    (_, Some(follower)) => {
                         copy.request.is_in_place
-                            || self.find_vacancy(now, state, is_urgent).is_none()
+                            && !follower.needs_snapshot()
+                            && follower.condition != Condition::Stalled
+                    }
+                    (_, None) => {
+                        // A large snapshot pauses this primary, and a silent learner then seems to be back.
+                        let has_paused = stage != Stage::Requested
+                            && self.delayed_at > HostTime(0)
+                            && now - self.delayed_at < 2 * MIN_COPY_DELAY;
+                        copy.request.is_in_place
+                            || !(has_paused || self.needs_learner(now, state, is_urgent))
                     }
                 };
             self.copies.current.take_if(|_| is_over);
@@ -376,31 +483,45 @@ impl Primary {
         let backoff =
             if is_urgent { &self.copies.urgent_backoff } else { &self.copies.background_backoff };
         let is_repair_due = now >= backoff.ends_at;
-        let repairable = (self.followers.iter())
+        let targets: SmallVec<[_; 8]> = (self.followers.iter())
+            .filter(|it| environment.get_health(it.member.host.agent) != PeerHealth::Failed)
             .filter(|it| self.may_overwrite(state, it))
+            .collect();
+        let repairable = (targets.iter().copied())
             .filter(|it| it.needs_snapshot() && (is_urgent || it.departure.is_none()))
-            .filter(|it| is_repair_due || !it.comparison.is_outvoted())
-            .min_by_key(|it| (it.has_failed_copy, self.is_learner(it), it.departure.is_some()));
-        let mut new_learner = None;
-        if repairable.is_none_or(|follower| follower.has_failed_copy)
-            && (is_repair_due || !is_urgent)
-            && let Some(host_name) = self.find_vacancy(now, state, is_urgent)
-        {
-            let existing = self.followers.iter().filter(|it| it.condition != Condition::Gone);
-            let excluded: SmallVec<[_; 8]> =
-                existing.map(|it| &it.member).chain([&state.identity]).collect();
-            new_learner = Some(environment.choose_learner(&excluded, host_name));
-        }
-        let lacks_host = new_learner.as_ref().map(Option::is_none);
-        let target = match (new_learner.flatten(), repairable) {
-            (Some(member), _) => Some((member, None)),
-            (None, follower) => follower
-                .map(|it| (it.member.clone(), Some(it.execution.map(|it| it.snapshot_count)))),
+            .filter(|it| {
+                is_repair_due
+                    || !it.comparison.is_outvoted()
+                    || self.departure_scan.is_some_and(|scan| !scan.has_copied(it))
+            })
+            .min_by_key(|it| (it.has_failed_copy, it.departure.is_some(), self.is_learner(it)));
+        let describe_repair = |follower: &Progress| {
+            (follower.member.clone(), Some(follower.execution.map(|it| it.snapshot_count)))
         };
-        self.copies.lacks_host = lacks_host.unwrap_or(self.copies.lacks_host);
-        if lacks_host == Some(true) {
-            self.copies.next_attempt_at =
-                now + if is_urgent { KEEPALIVE_INTERVAL } else { SILENCE_TIMEOUT };
+        // A copy to a new host would at once give way to the repair of a lost process.
+        let has_departure = is_urgent
+            && !targets.iter().any(|it| it.has_lost_process(&*environment))
+            && self.list_members().any(|it| it.departure.is_some() && it.needs_snapshot());
+        let should_search = (has_departure || repairable.is_none_or(|it| it.has_failed_copy))
+            && now >= self.copies.next_search_at
+            && !self.is_log_undeliverable(now)
+            && if is_urgent { is_repair_due } else { !self.may_get_offer(now) }
+            && self.needs_learner(now, state, is_urgent);
+        let mut target = repairable.map(describe_repair);
+        // Without another host, a new process replaces one that hangs.
+        let stalled = targets.into_iter().find(|it| {
+            it.condition == Condition::Stalled
+                && (is_urgent
+                    || (self.is_learner(it) && it.departure.is_none() && self.is_expendable(it)))
+        });
+        let stalled = stalled.map(describe_repair);
+        if should_search {
+            let learner = self.search_learner(now, state, environment, is_urgent);
+            target = (learner.map(|it| (it, None))).or(target).or(stalled);
+        }
+        if let Some(follower) = target.as_ref().and_then(|it| self.find_follower_mut(it.0.replica))
+        {
+            follower.copy_requested_at.get_or_insert(now);
         }
         self.copies.current = target.map(|(target, snapshot_count)| Copy {
             request: CopyRequest {

@@ -4,18 +4,23 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use understudy_protocol::ids::{OutputDigest, ReplicaId, Step};
-use understudy_protocol::replication::{ProcessReport, ProgramState, TakeoverCause};
+use understudy_protocol::replication::{CpuPressure, ProcessReport, ProgramState, TakeoverCause};
 use understudy_protocol::time::HostTime;
 
 use super::comparison::Agreement;
 use super::progress::{Condition, Progress};
 use super::{Authority, Primary};
+use crate::quorum::environment::Environment;
 use crate::quorum::log::LoggedDigest;
 use crate::quorum::state::ReplicaState;
 use crate::quorum::timers::{
-    COMPUTATION_TIMEOUT, LATE_STEP_TIMEOUT, OFFER_TIMEOUT, SILENCE_TIMEOUT, Timer, VOTE_TIMEOUT,
+    COMPUTATION_TIMEOUT, LATE_STEP_TIMEOUT, QUORUM_TIMEOUT, Timer, VOTE_TIMEOUT,
 };
 use crate::quorum::vote::{Ballot, VoteResult, decide_vote};
+
+/// A program is taken to be nondeterministic after this many undecided votes. Its replicas would all differ,
+/// so no later vote waits for a silent one.
+const NONDETERMINISM_VOTE_COUNT: u32 = 3;
 
 /// The ballots of the primary and of each of its followers, in that order.
 type Ballots<T> = SmallVec<[Ballot<T>; 8]>;
@@ -34,6 +39,15 @@ impl Divergence {
     }
 }
 
+/// Where the results of followers have differed from those of a primary, in its epoch.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DriftSteps {
+    /// The step at which the latest difference in output was noticed.
+    pub output: Option<Step>,
+    /// The first step whose memory digests differed.
+    pub memory: Option<Step>,
+}
+
 /// A vote on the last step of the log, which every follower runs at once.
 #[derive(Debug, Clone, Copy)]
 struct OutputVote {
@@ -42,6 +56,8 @@ struct OutputVote {
     is_dispute: bool,
     /// Since when a follower has had a result while the primary has had none.
     overtaken_at: Option<HostTime>,
+    /// Since when followers have had a majority.
+    outvoted_at: Option<HostTime>,
 }
 
 #[derive(Debug, Default)]
@@ -51,7 +67,9 @@ pub(super) struct Votes {
     memory_started_at: Option<HostTime>,
     /// The last step that this primary has won without a majority.
     decided_step: Step,
-    /// A learner that has won a vote with no member, and must become one to take over.
+    /// The latest step that was late here, and the time that it took.
+    late_step: (Step, Duration),
+    /// A learner that has won a vote with no member that answers, and must become one to take over.
     pub winning_learner: Option<ReplicaId>,
 }
 
@@ -66,6 +84,17 @@ impl Votes {
 
     pub fn get_overtaken_time(&self) -> Option<HostTime> {
         self.output?.overtaken_at
+    }
+
+    /// Notes that the local process has finished `step`.
+    pub fn record_step(&mut self, now: HostTime, step: Step) {
+        if let Some(vote) = self.output.filter(|vote| !vote.is_dispute) {
+            self.late_step = (step, now - vote.started_at);
+        }
+    }
+
+    pub fn get_late_step(&self) -> Step {
+        self.late_step.0
     }
 
     pub fn is_memory_disputed(&self) -> bool {
@@ -98,14 +127,20 @@ impl Progress {
         create_ballot: impl Fn(&ProcessReport) -> Ballot<T>,
     ) -> Ballot<T> {
         let ballot = self.get_matched_process().map_or(Ballot::Pending, create_ballot);
-        let is_absent = now - self.blocked_since.unwrap_or(self.heard_at) >= VOTE_TIMEOUT
+        let is_absent = now - self.blocked_since.unwrap_or(self.last_received_at) >= VOTE_TIMEOUT
             || (!ballot.has_result() && now - started_at >= COMPUTATION_TIMEOUT);
         if is_absent || !self.is_voter() { Ballot::Absent } else { ballot }
     }
 
     /// Returns whether its process has reproduced `digest`, or `None` if it has yet to try.
     pub(super) fn check_digest(&self, digest: Option<LoggedDigest>) -> Option<bool> {
-        let process = self.get_matched_process()?;
+        self.check_succession(digest).filter(|_| !self.is_ahead_of_log())
+    }
+
+    /// Like [`Self::check_digest`], but also for a process that is ahead of the log.
+    pub(super) fn check_succession(&self, digest: Option<LoggedDigest>) -> Option<bool> {
+        let process =
+            self.execution.as_ref()?.process.as_ref().filter(|_| self.is_log_matched())?;
         let Some(LoggedDigest { position, .. }) = digest else { return Some(true) };
         (process.checked_offset >= position.offset)
             .then_some(process.reproduced_offset >= position.offset)
@@ -120,11 +155,59 @@ impl Primary {
         }
     }
 
+    /// Returns whether the results of the followers could prevail over a result of this primary.
+    fn can_lose_vote(&self, state: &ReplicaState) -> bool {
+        self.followers.iter().filter(|follower| follower.is_voter()).count() >= 2
+            || (state.process.as_ref())
+                .is_none_or(|process| process.history.program_state == ProgramState::Crashed)
+    }
+
+    /// Returns whether `follower` may have reached the step of a vote, whatever its report says. A process announces
+    /// steps without output only with a later one.
+    pub(super) fn may_run_disputed_step(&self, state: &ReplicaState, follower: &Progress) -> bool {
+        self.votes.needs_all_results()
+            && follower.get_process().zip(state.process.as_ref()).is_some_and(|(process, local)| {
+                process.step < state.released_step
+                    && !local.has_output_in(process.step.get_next()..=state.released_step)
+            })
+    }
+
+    /// Returns how long `follower` may run no step that it should. If it cannot decide a vote, a copy
+    /// replaces it soon. That copy is a further voter, which must not end the replacement.
+    pub(super) fn get_stall_timeout(&self, state: &ReplicaState, follower: &Progress) -> Duration {
+        let (late_step, duration) = self.votes.late_step;
+        let released_step = state.released_step.max(self.adopted_step);
+        let is_before_release = |step: Step| {
+            (state.process.as_ref()).is_some_and(|local| {
+                step < released_step && local.has_output_in(step.get_next()..=released_step)
+            })
+        };
+        // A learner that has never met a witness is no better evidence than the copy that replaces it.
+        let is_evidence = self.quorum.current.contains(follower.get_id())
+            || follower.comparison.waived_position.is_none();
+        match follower.get_process() {
+            // No vote concerns a step that is released, or that an earlier primary may have released.
+            Some(process)
+                if !is_before_release(process.step)
+                    && follower.condition != Condition::Stalled
+                    && is_evidence
+                    && self.can_lose_vote(state) =>
+            {
+                VOTE_TIMEOUT
+            }
+            Some(process) if process.step < late_step => {
+                (QUORUM_TIMEOUT + duration / 4).min(VOTE_TIMEOUT)
+            }
+            _ => QUORUM_TIMEOUT,
+        }
+    }
+
     /// Returns the hand-over that a vote calls for.
     pub(super) fn update_votes(
         &mut self,
         now: HostTime,
         state: &mut ReplicaState,
+        environment: &impl Environment,
     ) -> Option<(ReplicaId, TakeoverCause)> {
         self.votes.winning_learner = None;
         let Some(process) = state.process.as_ref().filter(|_| self.authority != Authority::Refuted)
@@ -139,6 +222,12 @@ impl Primary {
             if let Some(report) = follower.get_matched_process().copied() {
                 follower.comparison.compare_report(&report, process);
             }
+            if let Agreement::Differing(step) = follower.comparison.output {
+                self.drift_steps.output = Some(step);
+            }
+            if let Agreement::Differing(step) = follower.comparison.memory {
+                self.drift_steps.memory.get_or_insert(step);
+            }
         }
         let is_preempted = process.preempted_step.is_some();
         let is_dispute = self.outvote_minority(now, state) || is_preempted;
@@ -150,9 +239,10 @@ impl Primary {
             started_at: now,
             is_dispute,
             overtaken_at: None,
+            outvoted_at: None,
         });
         self.votes.output = Some(OutputVote { is_dispute, ..vote });
-        self.update_output_vote(now, state)
+        self.update_output_vote(now, state, environment)
     }
 
     /// Outvotes each follower that differs where a second execution agrees with this primary, or that is
@@ -169,7 +259,9 @@ impl Primary {
         let voters = || self.followers.iter().filter(|it| it.is_voter()).map(|it| it.comparison);
         let output_step = (voters().filter_map(|it| it.output.get_equal_step()))
             .fold(state.released_step.max(self.votes.decided_step), Step::max);
-        let memory_step = voters().filter_map(|it| it.memory.get_equal_step()).max();
+        let memory_step = (voters().filter(|it| it.waived_position.is_none()))
+            .filter_map(|it| it.memory.get_equal_step())
+            .max();
         let binding = (self.authority == Authority::Established)
             .then(|| self.find_binding_digest(state))
             .flatten();
@@ -235,7 +327,11 @@ impl Primary {
         &mut self,
         now: HostTime,
         state: &mut ReplicaState,
+        environment: &impl Environment,
     ) -> Option<(ReplicaId, TakeoverCause)> {
+        // A lack of CPU explains a late result, and with one follower that result would decide nothing.
+        let is_starved = !self.can_lose_vote(state)
+            && environment.get_host_report().cpu_pressure == CpuPressure::Overloaded;
         let (step, vote) = (state.log.get_end().step, self.votes.output.as_mut()?);
         let own_ballot = create_ballot(&state.process.as_ref()?.create_report(), step);
         let mut ballots = Ballots::from_elem(own_ballot, 1);
@@ -244,10 +340,25 @@ impl Primary {
                 .iter()
                 .map(|it| it.cast_ballot(now, vote.started_at, |it| create_ballot(it, step))),
         );
+        let is_majority_unlikely =
+            vote.is_dispute && self.counts.undecided_count >= NONDETERMINISM_VOTE_COUNT;
+        for (ballot, follower) in ballots[1..].iter_mut().zip(&self.followers) {
+            let is_silent = follower.execution.is_none()
+                || follower.unresponsive_since.is_some_and(|since| now - since >= VOTE_TIMEOUT);
+            let is_skipped = is_majority_unlikely
+                && follower.condition == Condition::Silent
+                && !ballot.has_result();
+            if is_skipped || (is_silent && state.absences.is_overdue(follower.get_id())) {
+                *ballot = Ballot::Absent;
+            }
+        }
         let is_overtaken = !own_ballot.has_result() && ballots.iter().any(|it| it.has_result());
         vote.overtaken_at = is_overtaken.then(|| vote.overtaken_at.unwrap_or(now));
         let lag = vote.overtaken_at.map_or(Duration::ZERO, |overtaken_at| now - overtaken_at);
-        if lag >= VOTE_TIMEOUT {
+        // Hosts differ in speed, so a long step may end much later on one of them.
+        let tolerance = state.settings.get_silence_timeout()
+            + (vote.overtaken_at.unwrap_or(now) - vote.started_at) / 2;
+        if lag >= if is_starved { tolerance } else { VOTE_TIMEOUT } {
             ballots[0] = Ballot::Absent;
         }
         let result = self.decide_vote(now, state, &ballots)?;
@@ -258,10 +369,13 @@ impl Primary {
                 // Its digest entries would bind a successor if this primary crashed now.
                 self.retract_void_digests(state);
             }
+            // The first result may be that of a damaged follower, which has skipped the computation.
+            let lag = match (result, &mut self.votes.output) {
+                (VoteResult::Majority(_), Some(vote)) => now - *vote.outvoted_at.get_or_insert(now),
+                _ => lag,
+            };
             let successor = self.find_winning_member(state, &ballots, result.get_winner_index());
-            return successor
-                .filter(|_| !is_overtaken || lag >= SILENCE_TIMEOUT)
-                .map(|it| (it, cause));
+            return successor.filter(|_| !is_overtaken || lag >= tolerance).map(|it| (it, cause));
         }
         if matches!(result, VoteResult::Majority(_)) || self.authority != Authority::Established {
             return None;
@@ -286,8 +400,8 @@ impl Primary {
         state: &ReplicaState,
         ballots: &[Ballot<T>],
     ) -> Option<VoteResult> {
-        let may_get_offer = now - self.started_at < OFFER_TIMEOUT
-            && self.followers.len() + 1 < state.settings.member_count;
+        let may_get_offer =
+            self.may_get_offer(now) && self.followers.len() + 1 < state.settings.member_count;
         decide_vote(ballots)
             .filter(|result| !(may_get_offer && matches!(result, VoteResult::Undecided(_))))
     }
@@ -310,9 +424,10 @@ impl Primary {
         let successor = self.choose_successor(state, |member| {
             winners.clone().any(|it| it.get_id() == member.get_id())
         });
-        if !winners.clone().any(|it| self.quorum.current.contains(it.get_id())) {
+        let mut available = winners.clone().filter(|it| it.condition == Condition::Responsive);
+        if !available.clone().any(|it| self.quorum.current.contains(it.get_id())) {
             self.votes.winning_learner =
-                winners.clone().find(|it| it.can_store_log()).map(Progress::get_id);
+                available.find(|it| it.can_store_log()).map(Progress::get_id);
         }
         successor
     }
@@ -332,7 +447,12 @@ impl Primary {
         ballots.extend(self.followers.iter().map(|follower| {
             follower.cast_ballot(now, started_at, |process| match process.memory_digest {
                 _ if follower.comparison.is_outvoted() => Ballot::Absent,
-                Some((step, digest)) if step == own.step => Ballot::Finished(digest),
+                Some((step, digest)) if step == own.step => {
+                    // A copy that was never compared with a witness can contradict this primary, but not support it.
+                    let is_dependent = follower.comparison.waived_position.is_some()
+                        && follower.comparison.memory.is_open();
+                    if is_dependent { Ballot::Absent } else { Ballot::Finished(digest) }
+                }
                 _ => Ballot::Pending,
             })
         }));

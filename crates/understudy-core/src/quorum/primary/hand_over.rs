@@ -4,10 +4,13 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use understudy_protocol::ids::ReplicaId;
-use understudy_protocol::replication::TakeoverCause;
+use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::replication::{
+    CpuPressure, Departure, ProgramState, ScanPosition, TakeoverCause,
+};
 use understudy_protocol::time::HostTime;
 
-use super::progress::{Condition, Progress};
+use super::progress::{Condition, Progress, Stream};
 use super::{Authority, Primary};
 use crate::quorum::environment::Environment;
 use crate::quorum::state::ReplicaState;
@@ -15,40 +18,60 @@ use crate::quorum::timers::{
     KEEPALIVE_INTERVAL, MIN_SLOW_EPOCH_DURATION, QUORUM_TIMEOUT, SILENCE_TIMEOUT,
 };
 
-/// Sums the delays that the primary alone has caused, and forgets a quarter of the elapsed time.
-#[derive(Debug, Default)]
-pub(super) struct SlownessMonitor {
-    delay_sum: Duration,
-    updated_at: HostTime,
-    /// Since when the local process has been blocked.
-    blocked_since: Option<HostTime>,
+/// The comparison of the whole memory that precedes a planned hand-over.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct DepartureScan {
+    started_at: HostTime,
+    end: ScanPosition,
+    /// Whether the process had yet to run adopted records at the start. A follower may have run their memory
+    /// digests long before, so the scan starts again.
+    is_premature: bool,
 }
 
-impl SlownessMonitor {
-    /// Shorter delays are noise. A longer one counts as the maximum, so that one pause has no effect.
-    const MIN_DELAY: Duration = Duration::from_millis(10);
-    const MAX_DELAY: Duration = Duration::from_millis(100);
-    const THRESHOLD: Duration = Duration::from_millis(200);
-
-    fn get_delay_sum(&self, now: HostTime) -> Duration {
-        self.delay_sum.saturating_sub((now - self.updated_at) / 4)
+impl DepartureScan {
+    /// Returns whether `follower` has been copied since the start. The memory of a nondeterministic
+    /// program never matches, so a copy is the best that it can have.
+    pub fn has_copied(self, follower: &Progress) -> bool {
+        follower.copied_at >= Some(self.started_at)
     }
 
-    /// Adds a delay that ends at `now`. Time that an earlier delay covers does not count again.
-    pub fn record_delay(&mut self, now: HostTime, delay: Duration) {
-        if delay >= Self::MIN_DELAY {
-            let delay = delay.min(Self::MAX_DELAY).min(now - self.updated_at);
-            self.delay_sum = (self.get_delay_sum(now) + delay).min(2 * Self::THRESHOLD);
-            self.updated_at = now;
-        }
-    }
-
-    fn is_slow(&self, now: HostTime) -> bool {
-        self.delay_sum >= Self::THRESHOLD && self.get_delay_sum(now) >= Self::THRESHOLD
+    fn has_verified(self, follower: &Progress) -> bool {
+        self.has_copied(follower)
+            || (follower.comparison.memory.is_open()
+                && follower.comparison.verified_position >= Some(self.end))
     }
 }
 
 impl Primary {
+    /// Returns whether a planned hand-over waits for further memory digests.
+    pub fn needs_departure_scan(&self, state: &ReplicaState) -> bool {
+        (self.departure_scan.zip(state.process.as_ref()))
+            .is_some_and(|(scan, process)| process.history.get_scan_position() < scan.end)
+    }
+
+    /// A program that has ended reads its memory no more, and an eviction cannot wait.
+    fn update_departure_scan(&mut self, now: HostTime, state: &ReplicaState) {
+        let is_planned =
+            matches!(state.departure, Some(Departure::Migration(_) | Departure::Drain));
+        let history = (state.process.as_ref().map(|process| &process.history))
+            .filter(|history| is_planned && history.program_state == ProgramState::Running);
+        self.departure_scan = history.map(|history| {
+            self.departure_scan.filter(|scan| !scan.is_premature).unwrap_or(DepartureScan {
+                started_at: now,
+                end: history.get_pass_end(),
+                is_premature: !self.has_run_adopted_log(state),
+            })
+        });
+    }
+
+    pub fn are_all_members_silent(&self) -> bool {
+        self.list_members().all(|member| member.condition == Condition::Silent)
+    }
+
+    pub fn is_slow(&self, now: HostTime) -> bool {
+        self.slowness.is_slow(now)
+    }
+
     /// Notes that the driver has run this primary `delay` after its deadline.
     pub fn record_late_call(&mut self, now: HostTime, delay: Duration) {
         self.slowness.record_delay(now, delay);
@@ -63,13 +86,13 @@ impl Primary {
         }
     }
 
-    /// Notes the delay of a release for which messages to all of several followers were lost.
-    pub(super) fn measure_commit_delay(&mut self, now: HostTime, appended_at: HostTime) {
+    /// Notes the `delay` in the delivery of a digest entry for which messages to all of several followers were lost.
+    pub(super) fn measure_commit_delay(&mut self, now: HostTime, delay: Duration) {
         let members = self.list_members().filter(|member| member.condition != Condition::Gone);
         if members.clone().all(|member| member.lost_at + SILENCE_TIMEOUT >= now)
             && members.count() >= 2
         {
-            self.slowness.record_delay(now, now - appended_at);
+            self.slowness.record_loss_delay(now, delay);
         }
     }
 
@@ -82,23 +105,30 @@ impl Primary {
         // A follower that agrees with this primary will reproduce whatever it has released.
         let binding = self.find_binding_digest(state);
         let is_capable = |member: &Progress| match self.authority {
+            // No record of this primary has replaced those of the member.
+            _ if member.is_ahead_of_log() && !self.has_run_adopted_log(state) => {
+                member.check_succession(binding) == Some(true)
+            }
             Authority::Established if member.comparison.output.is_open() => {
                 member.get_process().is_some()
             }
-            _ => member.check_digest(binding) == Some(true),
+            _ => member.check_succession(binding) == Some(true),
         };
+        // The operator expects the follower that listings show as the backup, which is the first one.
+        let is_migrating = matches!(state.departure, Some(Departure::Migration(_)));
         self.list_members()
             .filter(|it| is_capable(it) && predicate(it) && it.blocked_since.is_none())
             .filter(|it| it.condition != Condition::Gone && it.is_answering())
             .max_by_key(|it| {
                 let is_intact = it.comparison.is_certified && !it.comparison.is_outvoted();
-                let is_backup = self.backup == Some(it.get_id());
+                let is_backup = self.backup == Some(it.get_id()) && !is_migrating;
                 (
                     it.host.is_arbiter_answering,
                     is_intact,
                     it.departure.is_none(),
                     is_backup,
-                    Reverse(it.round_trip.mean),
+                    // Players know the first followers.
+                    Reverse(state.configuration.find_member_index(it.get_id())),
                 )
             })
             .map(Progress::get_id)
@@ -113,10 +143,26 @@ impl Primary {
             return false;
         };
         self.list_members().filter(|member| member.condition != Condition::Gone).all(|member| {
-            member.answered_request_at >= since + QUORUM_TIMEOUT
-                && (member.is_process_missing()
-                    || member.check_digest(self.last_digest) == Some(false))
+            // A host that has just returned may still load a snapshot that was sent before.
+            member.answered_request_at >= since.max(member.suspected_at) + QUORUM_TIMEOUT
+                && ((member.is_process_missing() && !member.is_ahead_of_log())
+                    || member.stream == Stream::NeedsSnapshot
+                    || member.check_succession(self.last_digest) == Some(false))
         })
+    }
+
+    /// Returns whether `member` is the primary that has handed over to this one after a vote, while a
+    /// further member may have the winning result.
+    fn has_lost_vote(&self, state: &ReplicaState, member: &Progress) -> bool {
+        state.configuration.cause == ReconfigurationCause::Drift
+            && state.configuration.members.last() == Some(&member.member)
+            && member.copied_at.is_none()
+            && state.get_released_offset() < self.start_offset
+            && self.list_members().any(|other| {
+                other.get_id() != member.get_id()
+                    && other.is_witness()
+                    && other.check_digest(self.last_digest) != Some(false)
+            })
     }
 
     pub(super) fn plan_hand_over(
@@ -125,18 +171,39 @@ impl Primary {
         state: &ReplicaState,
         environment: &impl Environment,
     ) -> Option<(ReplicaId, TakeoverCause)> {
-        let is_blocked =
-            self.votes.needs_all_results() && environment.get_host_report().is_process_blocked;
-        self.slowness.blocked_since =
-            is_blocked.then(|| self.slowness.blocked_since.unwrap_or(now));
-        self.frozen_since = (!self.has_commit_quorum()).then(|| self.frozen_since.unwrap_or(now));
+        self.update_departure_scan(now, state);
+        let is_blocked = environment.get_host_report().is_process_blocked;
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
+        // With the arbiter and one follower it can change the members, and a successor could do no more.
+        let is_frozen = !self.has_commit_quorum()
+            && (self.is_claiming()
+                || !self.list_members().any(Progress::can_store_log)
+                || !environment.get_host_report().is_arbiter_answering);
+        // No copy follows an undecided vote until the record counts it.
+        let awaits_arbiter = self.counts.undecided_count
+            != state.configuration.counts.undecided_count
+            && !self.has_verifier()
+            && !environment.get_host_report().is_arbiter_answering;
+        let is_frozen = is_frozen || awaits_arbiter;
+        self.frozen_since = is_frozen.then(|| self.frozen_since.unwrap_or(now));
+        // No vote can overturn the binding entry, so one member that has reproduced it suffices.
+        let is_overtaken = self.authority == Authority::Pending
+            && self.list_members().any(|it| {
+                it.comparison.is_certified
+                    && it.condition == Condition::Responsive
+                    && it.host.is_arbiter_answering
+                    && it.check_succession(self.last_digest) == Some(true)
+            });
+        self.overtaken_since = is_overtaken.then(|| self.overtaken_since.unwrap_or(now));
         let has_lasted =
             |since: Option<HostTime>, duration| since.is_some_and(|it| now - it >= duration);
         let cause = if self.is_ending() {
             return None;
         } else if self.authority == Authority::Refuted {
             TakeoverCause::ProcessUnusable
-        } else if has_lasted(self.slowness.blocked_since, SILENCE_TIMEOUT) {
+        } else if has_lasted(self.overtaken_since, QUORUM_TIMEOUT)
+            || has_lasted(self.blocked_since, state.settings.get_silence_timeout())
+        {
             TakeoverCause::PrimaryStalled
         } else if self.votes.is_output_disputed() {
             return None;
@@ -145,7 +212,9 @@ impl Primary {
         } else if state.departure.is_some() && now - self.started_at >= 2 * KEEPALIVE_INTERVAL {
             // By now each follower that leaves too has said so.
             TakeoverCause::Departure
-        } else if self.slowness.is_slow(now) && now - self.started_at >= MIN_SLOW_EPOCH_DURATION {
+        } else if environment.has_lossy_link()
+            || (self.slowness.is_slow(now) && now - self.started_at >= MIN_SLOW_EPOCH_DURATION)
+        {
             TakeoverCause::PrimarySlow
         } else {
             return None;
@@ -155,40 +224,71 @@ impl Primary {
                 && it.comparison.output.is_open()
                 && it.comparison.memory.is_open()
         };
-        let successor = self.choose_successor(state, |member| match cause {
+        let scan = self.departure_scan.filter(|_| cause == TakeoverCause::Departure);
+        // Its successor could not tell that a copy which agrees with this primary is no independent result.
+        if scan.is_some() && self.votes.is_memory_disputed() {
+            return None;
+        }
+        // The first follower is the expected successor, even if another has compared its memory sooner.
+        let first_follower =
+            state.configuration.members.get(1).and_then(|it| self.find_follower(it.replica));
+        if scan.zip(first_follower).is_some_and(|(scan, follower)| {
+            self.can_verify(follower) && is_intact(follower) && !scan.has_verified(follower)
+        }) {
+            return None;
+        }
+        let has_equal_memory = |it: &Progress| match scan {
+            Some(scan) if scan.has_copied(it) => self.can_verify(it),
+            Some(scan) => is_intact(it) && scan.has_verified(it),
+            None => is_intact(it),
+        };
+        let is_suitable = |member: &Progress| match cause {
+            _ if self.has_lost_vote(state, member) => false,
+            TakeoverCause::QuorumUnavailable if awaits_arbiter => member.host.is_arbiter_answering,
             TakeoverCause::ProcessUnusable if !member.comparison.is_certified => !self
                 .list_members()
                 .any(|it| it.is_witness() && it.check_digest(self.last_digest) != Some(false)),
             TakeoverCause::ProcessUnusable | TakeoverCause::PrimaryStalled => true,
-            _ if !is_intact(member) || !member.host.is_arbiter_answering => false,
-            TakeoverCause::Departure => member.departure.is_none(),
-            TakeoverCause::PrimarySlow => !member.host.is_overloaded,
+            // A copy that has not heard of its certification would hand the match back.
+            _ if member.get_process().is_some_and(|it| it.certification_position.is_some()) => {
+                false
+            }
+            _ if !has_equal_memory(member) || !member.host.is_arbiter_answering => false,
+            // Without the arbiter, this primary could not replace a follower that leaves.
+            TakeoverCause::Departure => {
+                let is_staying = |it: &Progress| it.departure.is_none() && self.can_verify(it);
+                member.departure.is_none()
+                    || !(environment.get_host_report().is_arbiter_answering
+                        || self.list_members().any(is_staying))
+            }
+            // Retransmissions hide the loss from commits, but not from players.
+            TakeoverCause::PrimarySlow if environment.has_lossy_link() => {
+                member.host.cpu_pressure != CpuPressure::Overloaded
+            }
+            TakeoverCause::PrimarySlow => {
+                member.answered_request_at >= self.slowness.get_start_time()
+                    && self.slowness.is_slow_for(now, member.host.cpu_pressure)
+            }
             _ => true,
-        });
+        };
+        // The host that a migration names is to have the next backup.
+        let target_name = state.departure.as_ref().and_then(Departure::get_host_name);
+        let next_member = (state.configuration.members[1..].iter())
+            .filter(|it| cause == TakeoverCause::Departure && Some(&*it.host.name) != target_name)
+            .find_map(|next| {
+                self.choose_successor(state, |it| it.member == *next && is_suitable(it))
+            });
+        // A primary that receives no message knows only whose host is alive. The heartbeats of a host that has
+        // just returned can overtake the answers of its member.
+        let find_silent_member = || {
+            let mut members = self.list_members().filter(|it| it.condition == Condition::Silent);
+            let is_alive = |it: &Progress| now - it.suspected_at >= 2 * KEEPALIVE_INTERVAL;
+            let member = members.find(|it| is_suitable(it) && is_alive(it));
+            member.filter(|_| cause == TakeoverCause::QuorumUnavailable).map(Progress::get_id)
+        };
+        let successor = next_member
+            .or_else(|| self.choose_successor(state, is_suitable))
+            .or_else(find_silent_member);
         successor.map(|successor| (successor, cause))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns after how many milliseconds of ticks at 30 Hz, with these delays, the primary is slow.
-    fn measure_detection(get_delay: impl Fn(u64) -> u64) -> Option<u64> {
-        let (mut monitor, mut elapsed) = (SlownessMonitor::default(), 0);
-        (0..300).find_map(|tick| {
-            elapsed += get_delay(tick).max(33);
-            let now = HostTime(0) + Duration::from_millis(elapsed);
-            monitor.record_delay(now, Duration::from_millis(get_delay(tick)));
-            monitor.is_slow(now).then_some(elapsed)
-        })
-    }
-
-    #[test]
-    fn sustained_delays_are_slowness_and_noise_or_one_pause_is_not() {
-        assert_eq!(measure_detection(|_| 100), Some(300));
-        assert!(measure_detection(|_| 25).is_some_and(|elapsed| elapsed < 500));
-        assert_eq!(measure_detection(|_| 9), None);
-        assert_eq!(measure_detection(|tick| if tick % 30 == 0 { 2_000 } else { 0 }), None);
     }
 }

@@ -1,27 +1,34 @@
 //! The primary of an epoch, once it has adopted the highest log of a seal quorum.
 
+mod certification;
 mod change;
 mod commit;
 mod comparison;
 mod copies;
+mod deferral;
 mod drift;
 mod hand_over;
 mod membership;
 mod progress;
+mod round_trip;
+mod slowness;
 mod transmission;
 
 use std::time::Duration;
 
 use understudy_protocol::ids::{ReplicaId, Step};
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::records::Member;
-use understudy_protocol::replication::{Body, DriftCounts, Entry, TakeoverCause};
+use understudy_protocol::replication::{Body, Departure, DriftCounts, Entry, TakeoverCause};
 use understudy_protocol::time::HostTime;
 
 use self::change::Change;
 use self::copies::Copies;
+pub use self::drift::DriftSteps;
 use self::drift::Votes;
-use self::hand_over::SlownessMonitor;
+use self::hand_over::DepartureScan;
 use self::progress::{Condition, Progress};
+use self::slowness::SlownessMonitor;
 use super::claimant::SealedMember;
 use super::environment::Environment;
 use super::log::{Boundary, LoggedDigest};
@@ -29,6 +36,7 @@ use super::members::JointQuorum;
 use super::release::PendingDigests;
 use super::state::ReplicaState;
 use super::timers::{MIN_REMOVAL_DELAY, OFFER_TIMEOUT, SILENCE_TIMEOUT, Timer};
+use crate::detector::PeerHealth;
 
 /// The bound on the unreleased bytes of the log, at which the primary appends no record. As many are
 /// retained for followers, which need a snapshot if they lack more.
@@ -56,14 +64,22 @@ pub(super) struct Primary {
     lease_wait_end: HostTime,
     /// The end of the latest local pause. Answers to earlier requests confirm nothing.
     resumed_at: HostTime,
+    /// Whether no update since then has had the answers of a commit quorum.
+    is_resuming: bool,
+    /// The latest call that was late, or followed a pause.
+    delayed_at: HostTime,
     /// The followers must answer a request of this time or a later one.
     required_time: HostTime,
     authority: Authority,
+    /// The step of the binding digest entry with which `authority` was established.
+    adopted_step: Step,
     refuted_since: Option<HostTime>,
     quorum: JointQuorum,
     /// The other members, and the learners.
     followers: Vec<Progress>,
     backup: Option<ReplicaId>,
+    /// The lazy follower that gets the log in batches.
+    deferred_follower: Option<ReplicaId>,
 
     /// The last digest entry that is not retracted.
     last_digest: Option<LoggedDigest>,
@@ -78,6 +94,7 @@ pub(super) struct Primary {
     next_trim_at: HostTime,
 
     votes: Votes,
+    drift_steps: DriftSteps,
     /// The counters that the record should have.
     counts: DriftCounts,
     change: Option<Change>,
@@ -86,11 +103,16 @@ pub(super) struct Primary {
     copies: Copies,
 
     slowness: SlownessMonitor,
-    /// Since when too few members have been available for a commit.
+    /// Since when the local process has been blocked.
+    blocked_since: Option<HostTime>,
+    /// Since when too few members have been available for a commit, and the arbiter for a change.
     frozen_since: Option<HostTime>,
+    /// Since when a member has reproduced the binding digest entry, while the local process has yet to reach it.
+    overtaken_since: Option<HostTime>,
     /// The follower that is asked to take over, and why.
     hand_over: Option<(ReplicaId, TakeoverCause)>,
     next_hand_over_at: HostTime,
+    departure_scan: Option<DepartureScan>,
 }
 
 impl Primary {
@@ -124,18 +146,24 @@ impl Primary {
             .then(|| binding.map_or(0, |digest| digest.position.offset));
         let start =
             state.log.append_entry(&Entry::Start { epoch: state.get_epoch(), retraction_offset });
+        state.restore_dropped_records();
+        let random_share = state.random.f32();
         Self {
             replica: state.get_id(),
             started_at: now,
             start_offset: start.position.offset,
             lease_wait_end,
             resumed_at: HostTime(0),
+            is_resuming: false,
+            delayed_at: HostTime(0),
             required_time: now,
             authority: Authority::Pending,
+            adopted_step: Step(0),
             refuted_since: None,
             quorum: JointQuorum { current: state.get_members(), proposed: None },
             followers,
             backup: None,
+            deferred_follower: None,
             last_digest: binding,
             pending_digests: PendingDigests::default(),
             has_output: true,
@@ -144,16 +172,25 @@ impl Primary {
             previewed_offset: start.position.offset,
             next_trim_at: now + OFFER_TIMEOUT,
             votes: Votes::default(),
+            drift_steps: DriftSteps::default(),
             counts: state.configuration.counts,
             change: None,
             next_change_at: now,
-            removal_delay: MIN_REMOVAL_DELAY.mul_f32(1.0 + state.random.f32()),
+            removal_delay: MIN_REMOVAL_DELAY.mul_f32(1.0 + random_share),
             copies: Copies::default(),
-            slowness: SlownessMonitor::default(),
+            slowness: SlownessMonitor::new(state.settings.failure_timeout, random_share),
+            blocked_since: None,
             frozen_since: None,
+            overtaken_since: None,
             hand_over: None,
             next_hand_over_at: now,
+            departure_scan: None,
         }
+    }
+
+    pub fn prefetch_state(&self) {
+        prefetch_value(self);
+        prefetch_value(&self.followers[..]);
     }
 
     fn find_follower(&self, replica: ReplicaId) -> Option<&Progress> {
@@ -171,6 +208,36 @@ impl Primary {
     /// Returns the members and learners other than this primary.
     pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
         self.followers.iter().map(|follower| &follower.member)
+    }
+
+    pub fn lacks_learner_host(&self) -> bool {
+        self.copies.lacks_host
+    }
+
+    pub fn find_adopted_step(&self) -> Option<Step> {
+        (self.authority == Authority::Established).then_some(self.adopted_step)
+    }
+
+    pub fn get_drift_steps(&self) -> DriftSteps {
+        self.drift_steps
+    }
+
+    /// Returns the learners whose results a successor may need for a vote.
+    pub fn list_voting_learners(&self) -> impl Iterator<Item = &Member> {
+        (self.followers.iter())
+            .filter(|it| it.is_voter() && !self.quorum.current.contains(it.get_id()))
+            .map(|follower| &follower.member)
+    }
+
+    /// Returns whether a learner of the previous primary may still be unknown. That primary offers its
+    /// learners with its first report, which may overtake them.
+    fn may_get_offer(&self, now: HostTime) -> bool {
+        now - self.started_at < OFFER_TIMEOUT
+            && self.list_members().any(|member| member.answered_request_at <= self.started_at)
+    }
+
+    pub fn find_last_received_at(&self, replica: ReplicaId) -> Option<HostTime> {
+        self.find_follower(replica).map(|follower| follower.last_received_at)
     }
 
     pub fn get_backup(&self) -> Option<ReplicaId> {
@@ -219,9 +286,22 @@ impl Primary {
     }
 
     /// Voids the leases, and appends no record until a commit quorum has answered again.
+    pub fn void_leases(&mut self, now: HostTime) {
+        (self.resumed_at, self.required_time, self.is_resuming) = (now, now, true);
+        self.followers.iter_mut().for_each(|follower| follower.lease_expiry = HostTime(0));
+    }
+
+    /// Voids the leases, unless it awaits the answers after an earlier pause. A primary that is paused before each
+    /// call could otherwise use no answer. The clock has run, so it shows which leases have expired.
     pub fn record_pause(&mut self, now: HostTime) {
-        (self.resumed_at, self.required_time) = (now, now);
-        self.followers.iter_mut().for_each(|follower| follower.record_pause(now));
+        if !self.is_resuming {
+            self.void_leases(now);
+        }
+    }
+
+    pub fn record_delay(&mut self, now: HostTime) {
+        self.delayed_at = now;
+        self.followers.iter_mut().for_each(|follower| follower.record_delay(now));
     }
 
     pub fn record_gone(&mut self, replica: ReplicaId) {
@@ -238,11 +318,17 @@ impl Primary {
         sender: ReplicaId,
         body: &Body<'_>,
     ) -> Option<Body<'static>> {
-        if let Body::Offer { member, sequence } = body {
-            let is_accepted = member.replica == sender && self.accept_learner(now, state, member);
-            return (!is_accepted).then_some(Body::Dismissed { sequence: *sequence });
+        if let Body::Offer { member, sequence, .. } = body {
+            let is_own_offer = member.replica == sender;
+            let is_accepted = (is_own_offer || self.quorum.current.contains(sender))
+                && self.accept_learner(now, state, member);
+            return (is_own_offer && !is_accepted)
+                .then_some(Body::Dismissed { sequence: *sequence });
         }
-        if matches!(body, Body::Depart(_)) && !self.quorum.is_possible_member(sender) {
+        if let Body::Depart(departure) = body
+            && !self.quorum.is_possible_member(sender)
+            && (**departure == Departure::Eviction || !self.is_memory_needed(sender))
+        {
             self.followers.retain(|follower| follower.get_id() != sender);
             return Some(Body::Dismissed { sequence: 0 });
         }
@@ -258,6 +344,9 @@ impl Primary {
                 follower.probe_position(&state.log, reply.log_end);
                 follower.record_execution(now, reply.execution);
             }
+            Body::Poll { is_answer: false, .. } => {
+                return Some(Body::Poll { priority: None, is_answer: true });
+            }
             Body::Depart(departure) => follower.departure = Some(((**departure).clone(), now)),
             _ => {}
         }
@@ -271,28 +360,53 @@ impl Primary {
         state: &mut ReplicaState,
         environment: &mut impl Environment,
     ) {
-        let executed_step = state.process.as_ref().map_or(Step(0), |it| it.get_executed_step());
+        self.is_resuming = self.is_resuming && !self.is_confirmed_since(self.resumed_at);
+        // During a late local step, a follower may run it too before it reports the earlier ones.
+        let process =
+            state.process.as_ref().filter(|it| it.is_idle() || !self.votes.needs_all_results());
+        let executed_step = process.map_or(Step(0), |it| it.get_executed_step());
         for index in 0..self.followers.len() {
             let demand = self.get_demand(state, &self.followers[index]);
             let expected_step = demand.execution_limit.max(state.released_step).min(executed_step);
+            let stall_timeout = self.get_stall_timeout(state, &self.followers[index]);
+            let awaited_step = match self.may_run_disputed_step(state, &self.followers[index]) {
+                true => Step(0),
+                false => demand.required_step.min(state.released_step),
+            };
             let follower = &mut self.followers[index];
+            let late_step = self.votes.get_late_step();
+            follower.measure_catch_up(now, awaited_step, late_step, || {
+                environment.estimate_copy_time()
+            });
             follower.update_condition(
                 now,
                 environment.get_health(follower.member.host.agent),
                 expected_step,
+                stall_timeout,
+                state.settings.get_silence_timeout(),
             );
             follower.departure.take_if(|(_, received_at)| now - *received_at > 2 * SILENCE_TIMEOUT);
         }
+        // Each follower is needed, and a keepalive would confirm its failure only later.
+        let is_suspected =
+            |it: &Progress| environment.get_health(it.member.host.agent) == PeerHealth::Suspected;
+        if self.quorum.current.get_seal_size() == 1
+            && self.list_members().any(|it| it.is_idle(now) && is_suspected(it))
+        {
+            self.request_answers(now);
+        }
         self.update_authority(now, state);
-        let vote_hand_over = self.update_votes(now, state);
+        let vote_hand_over = self.update_votes(now, state, environment);
         self.certify_copies(state);
         self.update_copies(now, state, environment);
         self.choose_backup();
         self.release_digests(now, state);
+        self.retract_disputed_digests(state);
         self.append_digests(now, state);
 
         self.update_change(now, state, environment);
         self.hand_over = vote_hand_over.or_else(|| self.plan_hand_over(now, state, environment));
+        self.update_deferral(now, state);
         self.trim_log(now, state);
     }
 }

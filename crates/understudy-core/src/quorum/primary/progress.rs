@@ -11,12 +11,13 @@ use understudy_protocol::replication::{
 use understudy_protocol::time::HostTime;
 
 use super::comparison::Comparison;
+use super::round_trip::{ResponseTime, RoundTrip};
 use crate::detector::PeerHealth;
 use crate::quorum::log::{Log, LoggedDigest};
 use crate::quorum::receiver::WINDOW_BYTES;
 use crate::quorum::timers::{
-    FAILURE_CONFIRMATION_TIMEOUT, KEEPALIVE_INTERVAL, MAX_LEASE_DURATION, SILENCE_TIMEOUT,
-    VOTE_TIMEOUT, compute_retry_delay,
+    FAILURE_CONFIRMATION_TIMEOUT, KEEPALIVE_INTERVAL, MAX_CATCH_UP_TIME, MAX_LEASE_DURATION,
+    MAX_RETRY_DELAY, SILENCE_TIMEOUT, compute_retry_delay,
 };
 
 /// The bytes that a timeout sends again. The answer shows whether more are missing.
@@ -37,31 +38,12 @@ pub(super) enum Stream {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
     Responsive,
-    /// It stores the log, but its process does not run it.
+    /// It stores the log, but its process does not run it, or too slowly.
     Stalled,
     /// Its host has failed, or it does not answer or receive.
     Silent,
     /// It does not exist.
     Gone,
-}
-
-/// A smoothed round-trip time and its mean deviation, as in RFC 6298.
-#[derive(Debug, Default)]
-pub(super) struct RoundTrip {
-    pub mean: Duration,
-    deviation: Duration,
-}
-
-impl RoundTrip {
-    fn add_sample(&mut self, sample: Duration) {
-        // One pause must not inflate the estimate, but a slower link must still raise it.
-        let sample = sample.min(4 * self.mean + Duration::from_millis(20));
-        if self.mean.is_zero() {
-            self.mean = sample;
-        }
-        self.deviation = (3 * self.deviation + self.mean.abs_diff(sample)) / 4;
-        self.mean = (7 * self.mean + sample) / 8;
-    }
 }
 
 /// What the primary needs from a follower at present.
@@ -87,6 +69,7 @@ pub(super) struct Progress {
     pub sent_offset: u64,
     /// Whether it still has a conflicting suffix. It then holds no entry of this epoch.
     is_staged: bool,
+    missing_file_offset: Option<u64>,
     /// The latest values of [`Demand`] that an append has asked an answer for.
     required_offset: u64,
     required_step: Step,
@@ -105,29 +88,44 @@ pub(super) struct Progress {
     /// Its request to leave, and when that last arrived.
     pub departure: Option<(Departure, HostTime)>,
     pub has_failed_copy: bool,
+    /// The earliest request for a snapshot that it has not reported yet.
+    pub copy_requested_at: Option<HostTime>,
+    /// A time before the latest snapshot that it has loaded in this epoch.
+    pub copied_at: Option<HostTime>,
 
     pub lease_expiry: HostTime,
     pub round_trip: RoundTrip,
+    response_time: ResponseTime,
     /// The time of the latest append that asked for an answer, and of the latest that got one.
-    requested_at: Option<HostTime>,
+    pub requested_at: Option<HostTime>,
     pub answered_request_at: HostTime,
     /// The start of the timeout after which a request is repeated.
     retry_timer_started_at: HostTime,
     retry_count: u32,
     rewound_at: HostTime,
-    /// When a message to or from it was last lost.
+    /// When a repeated request was last unanswered. A gap may only show reordering.
     pub lost_at: HostTime,
 
     pub condition: Condition,
-    has_host_failed: bool,
+    pub has_host_failed: bool,
+    /// When the failure detector last did not call its host alive.
+    pub suspected_at: HostTime,
     /// Since when `condition` has not been `Responsive`.
     pub unresponsive_since: Option<HostTime>,
-    pub heard_at: HostTime,
+    pub last_received_at: HostTime,
     /// Since when an answer or further bytes have been outstanding.
     waiting_since: Option<HostTime>,
+    /// Whether a local delay has restarted its timeouts since its latest report.
+    has_restarted_timeouts: bool,
     /// When its process last ran a step, or had none to run.
     pub stepped_at: HostTime,
+    /// The step that its process should reach.
+    expected_step: Step,
     pub blocked_since: Option<HostTime>,
+    /// Since when released steps that the primary waits for have been outstanding, and its step at that time.
+    catch_up_start: Option<(HostTime, Step)>,
+    /// A step that a snapshot would give it sooner than the log, until it has that.
+    distant_step: Option<Step>,
 }
 
 impl Progress {
@@ -138,6 +136,7 @@ impl Progress {
             acknowledged_offset: 0,
             sent_offset: 0,
             is_staged: false,
+            missing_file_offset: None,
             required_offset: 0,
             required_step: Step(0),
             created_at: now,
@@ -151,8 +150,11 @@ impl Progress {
             named_digest: None,
             departure: None,
             has_failed_copy: false,
+            copy_requested_at: None,
+            copied_at: None,
             lease_expiry: HostTime(0),
             round_trip: RoundTrip::default(),
+            response_time: ResponseTime::new(now),
             requested_at: None,
             answered_request_at: HostTime(0),
             retry_timer_started_at: now,
@@ -161,11 +163,16 @@ impl Progress {
             lost_at: HostTime(0),
             condition: Condition::Responsive,
             has_host_failed: false,
+            suspected_at: HostTime(0),
             unresponsive_since: None,
-            heard_at: now,
+            last_received_at: now,
             waiting_since: None,
+            has_restarted_timeouts: false,
             stepped_at: now,
+            expected_step: Step(0),
             blocked_since: None,
+            catch_up_start: None,
+            distant_step: None,
         }
     }
 
@@ -173,29 +180,46 @@ impl Progress {
         self.member.replica
     }
 
+    /// Returns its process, unless that is ahead of its log. Such a process is of use only to a successor.
     pub fn get_process(&self) -> Option<&ProcessReport> {
-        self.execution.as_ref()?.process.as_ref()
+        self.execution.as_ref()?.process.as_ref().filter(|process| !process.is_ahead_of_log)
+    }
+
+    pub fn is_ahead_of_log(&self) -> bool {
+        self.execution.and_then(|it| it.process).is_some_and(|process| process.is_ahead_of_log)
+    }
+
+    /// Returns whether its log is a prefix of the local one.
+    pub fn is_log_matched(&self) -> bool {
+        self.stream == Stream::Replicating && !self.is_staged
     }
 
     /// Returns its process, if all records that it has run are in the local log.
     pub fn get_matched_process(&self) -> Option<&ProcessReport> {
-        self.get_process().filter(|_| self.stream == Stream::Replicating && !self.is_staged)
+        self.get_process().filter(|_| self.is_log_matched())
     }
 
-    /// Returns the length of the prefix of the local log that it is known to hold.
-    pub fn get_matched_offset(&self) -> u64 {
+    /// Returns the length of the prefix of the local log that it is known to have received.
+    fn get_received_offset(&self) -> u64 {
         if self.stream == Stream::Replicating { self.acknowledged_offset } else { 0 }
+    }
+
+    /// Returns the length of the prefix of the local log that it is known to hold, with all files.
+    pub fn get_matched_offset(&self) -> u64 {
+        self.get_received_offset().min(self.missing_file_offset.unwrap_or(u64::MAX))
     }
 
     /// Returns whether it can count for a commit.
     pub fn can_store_log(&self) -> bool {
-        matches!(self.condition, Condition::Responsive | Condition::Stalled)
+        (self.condition == Condition::Responsive
+            || (self.condition == Condition::Stalled && self.missing_file_offset.is_none()))
             && self.stream != Stream::NeedsSnapshot
     }
 
     /// Returns whether its latest report is recent, even if it shows no progress.
     pub fn is_answering(&self) -> bool {
-        self.requested_at.is_none_or(|requested_at| requested_at - self.heard_at < SILENCE_TIMEOUT)
+        self.requested_at
+            .is_none_or(|requested_at| requested_at - self.last_received_at < SILENCE_TIMEOUT)
     }
 
     /// Returns whether it needs a snapshot before it can verify again.
@@ -206,7 +230,7 @@ impl Progress {
     /// Returns whether it has no process that can run the local log.
     pub fn is_process_missing(&self) -> bool {
         self.stream == Stream::NeedsSnapshot
-            || self.execution.is_some_and(|execution| execution.process.is_none())
+            || (self.execution.is_some() && self.get_process().is_none())
     }
 
     /// Notes that its last entry that may be in `log` is at `position`.
@@ -223,6 +247,7 @@ impl Progress {
         if self.execution.is_some_and(|it| it.snapshot_count != execution.snapshot_count) {
             (self.comparison, self.named_digest) = (Comparison::default(), None);
             self.has_failed_copy = false;
+            self.copied_at = Some(self.copy_requested_at.take().unwrap_or_default());
         }
         if self.get_process().map(|it| it.step) != execution.process.map(|it| it.step) {
             self.stepped_at = now;
@@ -247,7 +272,8 @@ impl Progress {
         {
             return;
         }
-        (self.report_sequence, self.heard_at) = (report.sequence, now);
+        (self.report_sequence, self.last_received_at) = (report.sequence, now);
+        self.has_restarted_timeouts = false;
         (self.revision, self.is_closed, self.host) =
             (Some(report.revision), report.is_closed, report.host);
         self.blocked_since =
@@ -256,9 +282,10 @@ impl Progress {
             let expiry = requested_at + report.lease.get_duration().min(MAX_LEASE_DURATION);
             self.lease_expiry = self.lease_expiry.max(expiry);
         }
-        self.answered_request_at = requested_at;
+        (self.answered_request_at, self.missing_file_offset) =
+            (requested_at, report.missing_file_offset);
         let delay = Duration::from_micros(report.delay_microseconds.into());
-        self.round_trip.add_sample((now - requested_at).saturating_sub(delay));
+        self.round_trip.add_sample(now, (now - requested_at).saturating_sub(delay));
         self.record_execution(now, report.execution);
         let previous_offset = self.acknowledged_offset;
         match report.log {
@@ -272,8 +299,7 @@ impl Progress {
                 if has_gap
                     && now - self.rewound_at >= self.round_trip.mean + self.round_trip.deviation
                 {
-                    (self.sent_offset, self.rewound_at, self.lost_at) =
-                        (self.acknowledged_offset, now, now);
+                    (self.sent_offset, self.rewound_at) = (self.acknowledged_offset, now);
                 }
             }
         }
@@ -296,8 +322,13 @@ impl Progress {
         }
     }
 
+    /// Returns whether all bytes that it must acknowledge have been sent, and none is known to be lost.
+    pub fn is_stream_complete(&self) -> bool {
+        self.stream == Stream::Replicating && self.sent_offset >= self.required_offset
+    }
+
     fn lacks_bytes(&self) -> bool {
-        self.stream != Stream::NeedsSnapshot && self.get_matched_offset() < self.required_offset
+        self.stream != Stream::NeedsSnapshot && self.get_received_offset() < self.required_offset
     }
 
     fn lacks_result(&self) -> bool {
@@ -305,21 +336,74 @@ impl Progress {
             && self.get_process().is_some_and(|it| it.step < self.required_step)
     }
 
-    /// Restarts its timeouts, since the local host has been paused.
-    pub fn record_pause(&mut self, now: HostTime) {
-        self.waiting_since = self.waiting_since.map(|_| now);
+    /// Restarts its timeouts, since its answer may be unread. Only the first delay after a report does.
+    pub fn record_delay(&mut self, now: HostTime) {
+        if std::mem::replace(&mut self.has_restarted_timeouts, true) {
+            return;
+        }
+        // The pause does not explain a silence that began before it.
+        if self.condition != Condition::Silent {
+            self.waiting_since = self.waiting_since.map(|_| now);
+        }
+        self.catch_up_start = None;
         self.blocked_since = self.blocked_since.map(|_| now);
-        (self.heard_at, self.stepped_at, self.lease_expiry) = (now, now, HostTime(0));
+        (self.last_received_at, self.stepped_at) = (now, now);
+    }
+
+    /// Estimates when its process reaches `awaited_step`, which is released. A snapshot takes `get_copy_time`.
+    /// `late_step` has taken the primary long too, so it says nothing about the other steps.
+    pub fn measure_catch_up(
+        &mut self,
+        now: HostTime,
+        awaited_step: Step,
+        late_step: Step,
+        get_copy_time: impl FnOnce() -> Duration,
+    ) {
+        let awaited_step = self.distant_step.unwrap_or(awaited_step);
+        let process = self.get_process().filter(|_| !self.is_process_unusable());
+        let Some(step) = process.map(|it| it.step).filter(|step| *step < awaited_step) else {
+            (self.catch_up_start, self.distant_step) = (None, None);
+            return;
+        };
+        let has_passed_late_step = (self.catch_up_start)
+            .is_some_and(|(_, first_step)| first_step < late_step && late_step <= step);
+        if self.condition == Condition::Silent || has_passed_late_step {
+            self.catch_up_start = None;
+        }
+        let (started_at, first_step) = *self.catch_up_start.get_or_insert((now, step));
+        if now - started_at >= SILENCE_TIMEOUT && step > first_step && self.distant_step.is_none() {
+            let ratio = (awaited_step.0 - step.0) as f64 / (step.0 - first_step.0) as f64;
+            let remaining_seconds = (now - started_at).as_secs_f64() * ratio;
+            let is_distant = remaining_seconds > MAX_CATCH_UP_TIME.as_secs_f64()
+                && remaining_seconds > get_copy_time().as_secs_f64();
+            self.distant_step = is_distant.then_some(awaited_step);
+        }
     }
 
     /// Updates `condition`. Its process should reach `expected_step`, which has run locally.
-    pub fn update_condition(&mut self, now: HostTime, health: PeerHealth, expected_step: Step) {
+    pub fn update_condition(
+        &mut self,
+        now: HostTime,
+        health: PeerHealth,
+        expected_step: Step,
+        stall_timeout: Duration,
+        silence_timeout: Duration,
+    ) {
+        // A stall ends the demand that has revealed it, and only progress ends the stall.
+        self.expected_step = match self.condition {
+            Condition::Stalled => self.expected_step.max(expected_step),
+            _ => expected_step,
+        };
         if self.is_process_unusable()
-            || self.get_process().is_none_or(|it| it.step >= expected_step)
+            || self.get_process().is_none_or(|it| it.step >= self.expected_step)
         {
             self.stepped_at = now;
         }
-        let is_overdue = |since: HostTime| now - since > SILENCE_TIMEOUT + self.round_trip.mean;
+        self.response_time.observe_answer(now, self.answered_request_at);
+        if health != PeerHealth::Alive {
+            self.suspected_at = now;
+        }
+        let is_overdue = |since: HostTime| now - since > silence_timeout + self.round_trip.mean;
         // A follower that answers promptly refutes the failure detector.
         let is_late =
             |since: HostTime| now - since > FAILURE_CONFIRMATION_TIMEOUT + self.round_trip.mean;
@@ -329,7 +413,9 @@ impl Progress {
             Condition::Gone
         } else if self.has_host_failed || self.waiting_since.is_some_and(is_overdue) {
             Condition::Silent
-        } else if self.blocked_since.is_some_and(is_overdue) || now - self.stepped_at > VOTE_TIMEOUT
+        } else if self.distant_step.is_some()
+            || self.blocked_since.is_some_and(is_overdue)
+            || now - self.stepped_at > stall_timeout
         {
             Condition::Stalled
         } else {
@@ -339,7 +425,13 @@ impl Progress {
             .then(|| self.unresponsive_since.unwrap_or(now));
     }
 
-    fn is_answer_outstanding(&self) -> bool {
+    /// Returns whether it has not been asked for an answer lately, so that its failure could not be confirmed.
+    pub fn is_idle(&self, now: HostTime) -> bool {
+        self.waiting_since.is_none()
+            && self.requested_at.is_some_and(|it| now - it >= MAX_RETRY_DELAY)
+    }
+
+    pub fn is_answer_outstanding(&self) -> bool {
         self.waiting_since.is_some() || self.lacks_result()
     }
 
@@ -390,8 +482,10 @@ impl Progress {
         } else {
             return;
         };
-        let lease_duration =
-            append.lease.get_duration().max(3 * self.round_trip.mean).min(MAX_LEASE_DURATION);
+        let waiting_time = now - self.waiting_since.unwrap_or(now);
+        let lease_duration = (append.lease.get_duration())
+            .max(self.round_trip.get_lease_duration(waiting_time))
+            .max(self.response_time.get_lease_duration());
         append.lease = LeaseRequest {
             requested_at: now,
             duration_microseconds: lease_duration.as_micros() as u32,
@@ -401,7 +495,7 @@ impl Progress {
         let mut send_fragment =
             |fragment, answer| send_append(&self.member, Append { fragment, answer, ..append });
         if is_timeout && self.is_answer_outstanding() {
-            if self.retry_count > 0 && self.heard_at < self.retry_timer_started_at {
+            if self.retry_count > 0 && self.last_received_at < self.retry_timer_started_at {
                 self.lost_at = now;
             }
             self.retry_count = self.retry_count.saturating_add(1);

@@ -17,6 +17,12 @@ use crate::quorum::timers::{KEEPALIVE_INTERVAL, MAX_RETRY_DELAY, Timer};
 const MAX_PREVIEW_BYTES: u64 = 32 << 10;
 
 impl Primary {
+    /// Returns whether each responsive member that has a process has run `step`.
+    pub fn have_followers_run(&self, step: Step) -> bool {
+        let followers = self.list_members().filter(|it| it.condition == Condition::Responsive);
+        followers.filter_map(Progress::get_matched_process).all(|process| process.step >= step)
+    }
+
     pub(super) fn get_demand(&self, state: &ReplicaState, follower: &Progress) -> Demand {
         let (end, replica) = (state.log.get_end(), follower.get_id());
         let mut demand = Demand {
@@ -26,7 +32,15 @@ impl Primary {
             required_step: follower.named_digest.map_or(Step(0), |digest| digest.entry.step),
             required_time: self.required_time,
         };
-        if self.votes.needs_all_results() || self.authority == Authority::Refuted {
+        // The first release after the change waits for the steps that this follower has not run by then.
+        let is_next_verifier = self.backup.is_none()
+            && self.quorum.is_replacing_only_follower()
+            && !self.quorum.current.contains(replica)
+            && self.quorum.is_possible_member(replica);
+        if self.votes.needs_all_results()
+            || self.authority == Authority::Refuted
+            || is_next_verifier
+        {
             (demand.flushed_offset, demand.required_offset) =
                 (end.position.offset, end.position.offset);
             demand.required_step = end.step;
@@ -35,6 +49,9 @@ impl Primary {
             demand.execution_limit = self.backup_boundary.step;
         }
         demand.required_step = demand.required_step.max(self.get_step_for_change(replica));
+        // Each follower exports the final files, so that a majority decides between them.
+        demand.required_step =
+            demand.required_step.max(state.find_released_exit().unwrap_or_default());
         demand.execution_limit = demand.execution_limit.max(demand.required_step);
         demand
     }
@@ -55,7 +72,14 @@ impl Primary {
         };
         // No replica has loaded this many snapshots, so it ignores a standing without a report.
         let snapshot_count = follower.execution.map_or(u32::MAX, |it| it.snapshot_count);
-        Standing { snapshot_count, priority, is_certified: comparison.is_certified }
+        // A successor must not count such a copy against the voters either.
+        let is_provisional =
+            comparison.waived_position.is_some() && self.can_absent_voters_prevail();
+        Standing {
+            snapshot_count,
+            priority,
+            is_certified: comparison.is_certified && !is_provisional,
+        }
     }
 
     pub fn send_messages(
@@ -66,13 +90,21 @@ impl Primary {
     ) {
         self.watch_step(now, state);
         let (mut deadline, clock) = (HostTime(u64::MAX), environment.get_clock_sample());
+        let lease_duration = match state.has_spare_member() {
+            true => state.settings.get_short_lease_duration(),
+            false => state.settings.lease_duration,
+        };
         for index in 0..self.followers.len() {
             let follower = &self.followers[index];
-            if follower.condition == Condition::Gone {
+            if follower.condition == Condition::Gone || self.is_deferred(follower) {
                 continue;
             }
-            let (demand, standing) =
+            let (mut demand, standing) =
                 (self.get_demand(state, follower), self.get_standing(follower));
+            // No player waits for this step, so a copy that is far from it does not count as stalled.
+            demand.required_step =
+                demand.required_step.max(follower.find_certification_step(state));
+            demand.execution_limit = demand.execution_limit.max(demand.required_step);
             let follower = &mut self.followers[index];
             let mut needs_configuration = follower.revision != Some(state.configuration.revision);
             let append = Append {
@@ -86,7 +118,7 @@ impl Primary {
                 is_closing: state.is_record_lost() && state.is_closed(),
                 lease: LeaseRequest {
                     requested_at: now,
-                    duration_microseconds: state.settings.lease_duration.as_micros() as u32,
+                    duration_microseconds: lease_duration.as_micros() as u32,
                 },
                 clock,
             };

@@ -140,11 +140,11 @@ fn accepted_connections_get_the_full_window_although_the_program_reads_nothing()
     assert!(states.all(|(_, state)| state.get_progress().has_program_accepted));
 }
 
-const UPLOAD_COUNT: usize = 700;
+pub(super) const UPLOAD_COUNT: usize = 700;
 const UPLOAD_INPUT_COUNT: usize = 15;
 
 /// Returns a world whose game has accepted, and not read, uploads that exceed the total for accepted connections.
-fn create_world_with_unread_uploads() -> World {
+pub(super) fn create_world_with_unread_uploads() -> World {
     let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
     let mut world = World::new(1, Conditions::PERFECT, behavior);
     world.get_primary().sessions.set_memory_limit(32 << 20);
@@ -314,29 +314,4 @@ fn the_primary_reports_an_extension_as_soon_as_it_has_logged_enough_inputs() {
     sessions.advance_link(player);
     sessions.write_pending_events(&mut RecordWriter::new(&mut Vec::new(), Default::default()));
     assert!(sessions.schedule.ready_players.contains(&player));
-}
-
-#[test]
-#[should_panic(expected = "YI4: the request is incomplete")]
-fn a_request_arrives_whole_beside_connections_that_are_only_peeked_at() {
-    let mut world = create_world_with_unread_uploads();
-    world.connect_players(TCP_PORT, 1);
-    let player = PlayerIndex(UPLOAD_COUNT as u32);
-    // A peek reports one missing byte.
-    let peeked_inputs = Vec::from_iter((0..player.0).map(|index| (PlayerIndex(index), 1)));
-    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
-        (game.players_to_accept, game.awaited_inputs) = (vec![player], peeked_inputs.clone());
-    }
-    world.run_for(Duration::from_secs(2));
-    let unconsumed_bytes = world.backup.sessions.replicated.get_unconsumed_bytes();
-    assert!(unconsumed_bytes < 133 << 20, "unconsumed_bytes = {unconsumed_bytes}");
-    let initial_count = world.backup.game.count_unread_inputs();
-    (0..2).for_each(|_| world.players[UPLOAD_COUNT].send_input(Some(vec![1; 16_000])).unwrap());
-    world.run_for(Duration::from_secs(1));
-    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
-        game.awaited_inputs = vec![(player, 16_000)];
-    }
-    world.run_for(Duration::from_secs(2));
-    let input_count = world.backup.game.count_unread_inputs() - initial_count;
-    assert_eq!(input_count, 2, "YI4: the request is incomplete");
 }

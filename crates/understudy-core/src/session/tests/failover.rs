@@ -218,7 +218,7 @@ fn a_pause_of_minutes_loses_no_player() {
 pub(super) fn watch_reachability(world: &mut World, duration: Duration) -> bool {
     (0..duration.as_millis()).any(|_| {
         world.advance_time();
-        world.backup.sessions.is_primary_unreachable(world.now)
+        world.backup.sessions.is_primary_unreachable(world.now, HostTime(0))
     })
 }
 

@@ -6,7 +6,7 @@ use understudy_protocol::codec::{encode_into, encode_value};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{Output, StepStatus};
-use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::source::decode_logged_identity;
 use understudy_protocol::program::Transport;
 
 const TICK_NANOSECONDS: u64 = 33_000_000;
@@ -185,7 +185,7 @@ impl Game {
     fn apply_event(&mut self, event: Event<'_>) -> Option<[u8; 16]> {
         match event {
             Event::Join { player, port, identity } => {
-                let salt = SessionIdentity::decode_bytes(identity).unwrap().salt;
+                let salt = decode_logged_identity(identity).unwrap().0.salt;
                 let state = Player {
                     salt,
                     transport: port.transport,

@@ -7,6 +7,7 @@ use understudy_protocol::gateway::{GATEWAY_PORT, create_gateway_claims};
 use understudy_protocol::ids::{AgentId, PlayerIndex};
 use understudy_protocol::player::stream::StreamSender;
 use understudy_protocol::program::Port;
+use understudy_protocol::time::HostTime;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{ConnectToken, TokenClaims};
 
@@ -106,7 +107,8 @@ fn a_standby_reports_a_primary_that_answers_no_join_of_a_gateway() {
     let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
     world.crash_primary();
     add_session(&mut world, create_gateway_claims(GATEWAY), GATEWAY_PORT);
-    let is_unreachable = |world: &World| world.backup.sessions.is_primary_unreachable(world.now);
+    let is_unreachable =
+        |world: &World| world.backup.sessions.is_primary_unreachable(world.now, HostTime(0));
     assert!(world.run_until(Duration::from_secs(17), is_unreachable) >= Duration::from_secs(15));
 }
 
@@ -232,7 +234,7 @@ fn replaces_a_gateway_that_sends_but_does_not_receive() {
     world.players[0].is_deaf = true;
     world.players[0].send_input(Some(b"echoed".to_vec())).unwrap();
     world.run_until(Duration::from_secs(20), |world| {
-        assert!(!world.backup.sessions.is_primary_unreachable(world.now));
+        assert!(!world.backup.sessions.is_primary_unreachable(world.now, HostTime(0)));
         !world.backup.sessions.has_gateway()
     });
 }
@@ -244,7 +246,9 @@ fn a_gateway_does_not_outvote_the_players() {
     world.connect_players(UDP_PORT, 3);
     world.players[1..3].iter_mut().for_each(|player| player.is_deaf = true);
     let timeout = Duration::from_secs(3);
-    world.run_until(timeout, |world| world.backup.sessions.is_primary_unreachable(world.now));
+    world.run_until(timeout, |world| {
+        world.backup.sessions.is_primary_unreachable(world.now, HostTime(0))
+    });
 }
 
 #[test]

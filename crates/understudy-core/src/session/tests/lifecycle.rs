@@ -144,6 +144,29 @@ fn the_backlog_of_a_match_disconnects_the_players_that_are_furthest_behind() {
 }
 
 #[test]
+fn a_large_backlog_is_encoded_in_parts_and_again_after_a_step() {
+    const PART_BYTES: usize = 1 << 20;
+    let behavior = Behavior { tick_update_bytes: Some(60_000), ..Behavior::TICKING };
+    let mut world = World::new(3, Conditions::PERFECT, behavior);
+    world.connect_players(UDP_PORT, 20);
+    world.players.iter_mut().for_each(|player| player.is_running = false);
+    world.run_for(Duration::from_millis(200));
+    let mut encoder = crate::session::StateEncoder::default();
+    assert_eq!(world.backup.sessions.continue_encoding(&mut encoder, PART_BYTES), None);
+
+    world.run_for(Duration::from_millis(100));
+    let sessions = &world.backup.sessions;
+    let mut parts =
+        (1..100).map(|count| (count, sessions.continue_encoding(&mut encoder, PART_BYTES)));
+    let (part_count, state) = parts.find_map(|(count, state)| Some((count, state?))).unwrap();
+    assert!(state == sessions.encode_state());
+    assert!(part_count > 4 && part_count == state.len().div_ceil(PART_BYTES), "{part_count} parts");
+    let sessions = &mut world.backup.sessions;
+    sessions.restore_state(&state, understudy_protocol::ids::Step(1)).unwrap();
+    assert!(state == sessions.encode_state());
+}
+
+#[test]
 fn an_aborted_stream_gets_no_end_even_if_the_match_ends() {
     let mut world = World::new(3, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(TCP_PORT, 1);

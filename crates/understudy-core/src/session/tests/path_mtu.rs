@@ -12,7 +12,7 @@ use super::world::{UDP_PORT, World, get_host_address};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(33);
 
-fn create_world(max_packet_bytes: usize, conditions: Conditions) -> World {
+pub(super) fn create_world(max_packet_bytes: usize, conditions: Conditions) -> World {
     let mut world = World::new(1, conditions, Behavior::ECHOING);
     world.network.max_packet_bytes = max_packet_bytes;
     world.connect_players(UDP_PORT, 1);
@@ -20,7 +20,7 @@ fn create_world(max_packet_bytes: usize, conditions: Conditions) -> World {
 }
 
 /// Has the program echo one message of `message_bytes` in each of `tick_count` ticks.
-fn echo_messages(world: &mut World, message_bytes: usize, tick_count: usize) {
+pub(super) fn echo_messages(world: &mut World, message_bytes: usize, tick_count: usize) {
     for tick in 0..tick_count {
         world.players[0].send_input(Some(vec![tick as u8; message_bytes])).unwrap();
         world.run_for(TICK_INTERVAL);
@@ -101,14 +101,4 @@ fn disconnects_a_player_whose_long_packets_never_arrive() {
         world.players[0].disconnect_reason,
         Some(DisconnectReason::Closed(CloseReason::TooSlow))
     );
-}
-
-/// The narrow path stands for a client of release 0.1.0 on a path of the minimum MTU, as above.
-#[test]
-#[should_panic(expected = "K22")]
-fn applies_the_inputs_of_a_player_whose_long_packets_never_arrive() {
-    let mut world = create_world(BASE_PACKET_BYTES / 2, Conditions::PERFECT);
-    echo_messages(&mut world, 1_000, 1);
-    world.run_for(Duration::from_secs(10));
-    assert!(world.players[0].are_inputs_acknowledged(), "K22: the input is not applied");
 }

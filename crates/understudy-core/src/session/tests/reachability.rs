@@ -15,7 +15,7 @@ use super::world::{UDP_PORT, World};
 /// It leaves 200 ms of P5 for the takeover.
 const DETECTION_TIMEOUT: Duration = Duration::from_millis(2_800);
 
-fn block_primary(world: &mut World, player_indexes: std::ops::Range<usize>) {
+pub(super) fn block_primary(world: &mut World, player_indexes: std::ops::Range<usize>) {
     let host = world.primary.as_ref().map(|primary| primary.host);
     world.players[player_indexes].iter_mut().for_each(|player| player.unreachable_host = host);
 }
@@ -140,20 +140,4 @@ fn players_that_hear_neither_member_report_the_primary_at_doubling_intervals() {
         });
         assert_eq!(Vec::from_iter(reported_seconds), [60, 120, 240]);
     }
-}
-
-/// Without locate answers, a client reports its whole silence, as one of release 0.2.0 does.
-#[test]
-#[should_panic(expected = "YS6: the primary is not reported")]
-fn released_clients_that_hear_only_the_backup_report_the_primary_after_a_silence_of_20_s() {
-    let mut world = World::new(8, Conditions::PERFECT, Behavior::ECHOING);
-    world.connect_players(UDP_PORT, 3);
-    world.run_for(Duration::from_secs(1));
-    block_primary(&mut world, 0..3);
-    world.locate_answer = None;
-    world.players.iter_mut().for_each(|player| player.is_deaf = true);
-    world.run_for(Duration::from_secs(20));
-    world.players.iter_mut().for_each(|player| player.is_deaf = false);
-    let is_reported = watch_reachability(&mut world, Duration::from_secs(8));
-    assert!(is_reported, "YS6: the primary is not reported");
 }

@@ -161,6 +161,7 @@ impl World {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            copy_count: None,
             destinations: Vec::new(),
         };
         let sessions =

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::player::MAX_MESSAGE_BYTES;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{prefetch_range, prefetch_value};
 
 /// The length of the big-endian payload length that starts a frame. Since it is fixed, a replica
 /// computes an offset from the number and the total length of messages, without reading them.
@@ -109,6 +109,11 @@ impl StreamBuffer {
     /// Starts to load the first `byte_count` bytes of the storage, where a short range is held.
     pub fn prefetch_head(&self, byte_count: usize) {
         prefetch_value(&self.bytes[..byte_count.min(self.bytes.len())]);
+    }
+
+    /// The same, also for the storage that is not in use, where the next bytes of a short range go.
+    pub fn prefetch_storage(&self, byte_count: usize) {
+        prefetch_range(self.bytes.as_ptr(), byte_count.min(self.bytes.capacity()));
     }
 
     fn reserve_length(&mut self, length: usize) {

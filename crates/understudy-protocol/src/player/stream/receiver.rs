@@ -75,6 +75,11 @@ impl StreamReceiver {
         self.buffer.prefetch_head(PREFETCHED_BYTES);
     }
 
+    /// Starts to load the storage of the next `byte_count` bytes, if all earlier ones are read.
+    pub fn prefetch_storage(&self, byte_count: usize) {
+        self.buffer.prefetch_storage(byte_count);
+    }
+
     /// Cancels the scheduled acknowledgement.
     pub fn cancel_acknowledgement(&mut self) {
         self.acknowledgement_deadline = None;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::{ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES, WINDOW_EXTENSION_BYTES};
 use crate::player::message::Acknowledgement;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{prefetch_range, prefetch_value};
 use crate::queue::trim_queue;
 use crate::time::HostTime;
 
@@ -141,6 +141,11 @@ impl StreamSender {
     /// Starts to load the memory that the next acknowledgement reads.
     pub fn prefetch_segments(&self) {
         self.segments.iter().take(2).for_each(prefetch_value);
+    }
+
+    /// Starts to load the storage of the next segment, if few are in flight.
+    pub fn prefetch_storage(&self) {
+        prefetch_range(self.segments.as_slices().0.as_ptr().cast(), size_of::<[Segment; 4]>());
     }
 
     /// Releases the capacity that a burst of unacknowledged packets has left.

@@ -42,6 +42,19 @@ fn drift_with_takeovers_and_changes_keeps_all_properties() {
 
 #[test]
 #[ignore = "takes minutes"]
+fn retractions_by_the_author_keep_all_properties() {
+    for model in [
+        create_model(4, 4, 2, 1, 1),
+        create_model(3, 3, 2, 2, 1),
+        create_model(3, 3, 3, 1, 1),
+        create_model(4, 4, 2, 2, 0),
+    ] {
+        assert_no_violation(Execution { has_retractions: true, ..model });
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
 fn survivors_release_the_step() {
     for model in [
         create_model(4, 4, 2, 1, 1),

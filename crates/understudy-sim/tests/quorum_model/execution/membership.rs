@@ -10,6 +10,10 @@ impl Execution {
     pub(super) fn get_eligible_verifiers(&self, epoch: &Epoch) -> ReplicaSet {
         let verifiers = match self.mutation {
             _ if epoch.proposed_members.is_empty() => epoch.members,
+            // The only follower is replaced. Two members need not survive a drift and a crash.
+            _ if (epoch.members.get_count(), epoch.proposed_members.get_count()) == (2, 2) => {
+                epoch.members
+            }
             Some(Mutation::VerifyOnLeavingMember) => epoch.members,
             Some(Mutation::VerifyOnLearner) => epoch.proposed_members,
             _ => epoch.members & epoch.proposed_members,

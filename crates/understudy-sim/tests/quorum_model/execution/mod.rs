@@ -1,7 +1,7 @@
 //! Execution, digest entries and drift, together with takeovers, learners and changes of the members
-//! (rules 17 to 23, 37, 38 and 40).
+//! (rules 17 to 23, 37, 38, 40, 41 and 46).
 //!
-//! - There is one step. A takeover may drop its record, and append another.
+//! - There is one step. A takeover may drop its record, and append another or the same again.
 //! - A takeover claims, seals and adopts in one action. The `replication` model has its interleavings.
 //! - A follower receives the whole log of its primary, or only the part that precedes the start entry.
 //! - A replica executes at any time or never, which covers the backup and the lazy followers.
@@ -34,6 +34,7 @@ struct Execution {
     max_change_count: u8,
     max_drift_count: u8,
     has_undecided_votes: bool,
+    has_retractions: bool,
 
     checks_progress: bool,
     mutation: Option<Mutation>,
@@ -48,6 +49,7 @@ enum Action {
     ReleaseOutput { primary: usize },
     TakeOver { claimant: usize, sealed_members: ReplicaSet },
     VoidEntry { primary: usize, entry: usize, reporter: usize },
+    RetractEntries { primary: usize },
     Drift { replica: usize },
     ExecuteStep { replica: usize },
     LoadCertifiedSnapshot { replica: usize, source: usize, certifier: usize },
@@ -74,14 +76,18 @@ impl Execution {
         state.replicas[replica].accepted_epoch = epoch as u8;
     }
 
-    /// Rule 17.
+    /// Rules 17 and 41.
     fn list_appends(&self, state: &State, primary: usize, emit: &mut Emit<'_, Self>) {
         let (leader, index) = (&state.replicas[primary], state.get_accepted_epoch(primary));
         let mut next = *state;
         next.replicas[primary].log.length += 1;
         if leader.log.record.is_none() {
-            next.replicas[primary].log.record = Some(leader.accepted_epoch);
-            return emit(Action::AppendRecord { primary }, next);
+            let dropped_record = leader.get_digest().map(|digest| digest.record);
+            next.replicas[primary].log.record = dropped_record.or(Some(leader.accepted_epoch));
+            if leader.process.is_some() {
+                emit(Action::AppendRecord { primary }, next);
+            }
+            return;
         }
         let Some(digest) = leader.get_digest() else { return };
         let epoch = &state.epochs[index];
@@ -205,6 +211,28 @@ impl Execution {
         log
     }
 
+    /// Rule 46: a primary retracts the entries of its own epoch that it has not released.
+    fn list_retractions(&self, state: &State, primary: usize, emit: &mut Emit<'_, Self>) {
+        let (leader, index) = (&state.replicas[primary], state.get_accepted_epoch(primary));
+        if !self.has_retractions
+            || (state.epochs[index].released_entry.is_some()
+                && !self.has_mutation(Mutation::RetractReleasedEntry))
+        {
+            return;
+        }
+        let mut next = *state;
+        for entry in leader.log.list_binding_entries() {
+            if state.entries[entry].epoch == leader.accepted_epoch {
+                next.replicas[primary].log.binding_entries &= !(1 << entry);
+            }
+        }
+        if next != *state {
+            next.replicas[primary].log.length += 1;
+            next.epochs[index].takeover_holders = state.epochs[index].primary;
+            emit(Action::RetractEntries { primary }, next);
+        }
+    }
+
     /// Lists the reports that arrive after the takeover.
     fn list_voids(&self, state: &State, primary: usize, emit: &mut Emit<'_, Self>) {
         let leader = &state.replicas[primary];
@@ -311,6 +339,7 @@ impl Specification for Execution {
         for primary in (0..self.replica_count).filter(|&replica| state.is_primary(replica)) {
             self.list_releases(state, primary, emit);
             self.list_voids(state, primary, emit);
+            self.list_retractions(state, primary, emit);
             self.list_acknowledgements(state, primary, emit);
             self.list_changes(state, primary, emit);
             self.list_appends(state, primary, emit);

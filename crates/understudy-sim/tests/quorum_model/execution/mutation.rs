@@ -12,8 +12,10 @@ pub enum Mutation {
     NeverVoid,
     /// Rule 18: two equal results that differ from a digest entry void it.
     VoidByMajority,
-    /// Rule 19: a process that ran a dropped record is kept.
+    /// Rule 19: a process is kept although the log has another record for a step that it ran.
     KeepProcess,
+    /// Rule 41: a process that ran a dropped record is discarded before the log has another one.
+    DiscardBeforeReplacement,
     /// Rule 20: a process that has reproduced a binding digest is overwritten by another result.
     OverwriteReproduced,
     /// Rule 20: a verifier is overwritten before the void of the entry that it has confirmed is committed.
@@ -44,4 +46,8 @@ pub enum Mutation {
     ReportLatestEpochOnly,
     /// Rule 40: a follower drops a conflicting suffix before it has received a log of a higher rank.
     LowerRank,
+    /// Rule 46: a primary also retracts an entry that it has released.
+    RetractReleasedEntry,
+    /// Rule 46: a replica loads the snapshot of another source than its primary.
+    LoadFromOtherSource,
 }

@@ -1,4 +1,4 @@
-//! Processes: execution, drift, and their replacement by snapshots (rules 19 to 21, and 23).
+//! Processes: execution, drift, and their replacement by snapshots (rules 19 to 21, 23 and 41).
 
 use super::mutation::Mutation;
 use super::state::{Log, Process, Replica, State};
@@ -24,13 +24,20 @@ fn may_need_result(state: &State, replica: usize) -> bool {
 }
 
 impl Execution {
-    /// Rule 19.
+    /// Rules 19 and 41.
     pub(super) fn install_log(&self, replica: &mut Replica, log: Log) {
         replica.log = log;
-        if replica.get_digest().is_some_and(|digest| Some(digest.record) != log.record)
-            && !self.has_mutation(Mutation::KeepProcess)
-        {
-            replica.process = None;
+        let Some(digest) = replica.get_digest() else { return };
+        match log.record {
+            Some(record)
+                if record != digest.record && !self.has_mutation(Mutation::KeepProcess) =>
+            {
+                replica.process = None
+            }
+            None if self.has_mutation(Mutation::DiscardBeforeReplacement) => {
+                (replica.process, replica.is_discarded_early) = (None, true)
+            }
+            _ => {}
         }
     }
 
@@ -65,6 +72,14 @@ impl Execution {
             // Rule 23.
             let may_win_undecided = self.has_undecided_votes && state.is_primary(source);
             for replica in (0..self.replica_count).filter(|&replica| replica != source) {
+                // Rule 46. A verifier that has the retraction must keep its result until a later primary has committed.
+                if self.has_retractions
+                    && !(state.is_primary(source)
+                        && state.replicas[replica].accepted_epoch == accepted_epoch)
+                    && !self.has_mutation(Mutation::LoadFromOtherSource)
+                {
+                    continue;
+                }
                 let Some(mut next) = self.load_snapshot(state, replica, snapshot) else { continue };
                 // Rule 21.
                 for certifier in source..self.replica_count {
@@ -87,6 +102,7 @@ impl Execution {
         let Replica { log, process, .. } = state.replicas[replica];
         let mut next = *state;
         next.replicas[replica].process = Some(snapshot);
+        next.replicas[replica].is_discarded_early = false;
         if self.has_mutation(Mutation::ForgetConfirmations) {
             for entry in
                 next.entries.iter_mut().filter(|entry| entry.verifier.contains_replica(replica))

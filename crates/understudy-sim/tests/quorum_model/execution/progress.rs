@@ -109,7 +109,9 @@ impl Survivors {
             Action::TakeOver { sealed_members, .. } => {
                 sealed_members == self.get_live_members(state) && self.needs_takeover(state)
             }
-            Action::Drift { .. } | Action::ReceiveAdoptedEntries { .. } => false,
+            Action::Drift { .. }
+            | Action::RetractEntries { .. }
+            | Action::ReceiveAdoptedEntries { .. } => false,
         }
     }
 }

@@ -22,16 +22,15 @@ pub fn has_damaged_output(state: &State) -> bool {
 /// Lists the survivors of each set of crashes that P6 covers.
 ///
 /// A drift counts as a failure while a member is damaged, or is the author of a damaged digest entry. So does
-/// a process that rule 19 has discarded or will discard, although its replica still holds the log.
+/// a process that rule 19 has discarded or will discard, although its replica still holds the log. One that is only ahead of the log does not.
 pub fn list_survivor_sets(state: &State) -> impl Iterator<Item = ReplicaSet> {
     let members = state.members;
     let record = state.select_log(members).record;
-    let discarded_members = members.filter_replicas(|replica| {
-        let process = state.replicas[replica].process;
-        process.is_none_or(|process| {
-            process.executed_record.is_some_and(|executed| Some(executed) != record)
-        })
-    });
+    let discarded_members =
+        members.filter_replicas(|replica| match state.replicas[replica].process {
+            Some(process) => !process.can_run_record(record),
+            None => record.is_some() || !state.replicas[replica].is_discarded_early,
+        });
     let damaged_entries = state.entries.iter().filter(|entry| entry.digest.is_damaged);
     let damaged_authors = damaged_entries.fold(ReplicaSet::EMPTY, |authors, entry| {
         authors | state.epochs[usize::from(entry.epoch)].primary
@@ -64,7 +63,7 @@ impl Execution {
             |process| {
                 let digest =
                     log.record.map(|record| Digest { record, is_damaged: process.is_damaged });
-                (process.executed_record.is_none() || process.executed_record == log.record)
+                process.can_run_record(log.record)
                     && [binding_digest, state.released]
                         .iter()
                         .all(|required| required.is_none() || *required == digest)

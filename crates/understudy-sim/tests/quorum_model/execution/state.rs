@@ -23,6 +23,11 @@ pub struct Process {
 }
 
 impl Process {
+    /// Returns whether it can continue a log with `record`, as a follower or as the primary.
+    pub fn can_run_record(self, record: Option<u8>) -> bool {
+        self.executed_record.zip(record).is_none_or(|(executed, record)| executed == record)
+    }
+
     pub fn get_digest(self) -> Option<Digest> {
         self.executed_record.map(|record| Digest { record, is_damaged: self.is_damaged })
     }
@@ -34,7 +39,7 @@ pub struct Log {
     pub last_epoch: u8,
     /// The number of entries after the start entry of `last_epoch`.
     pub length: u8,
-    /// The epoch whose primary appended the record of the step.
+    /// The epoch whose primary first appended the record of the step.
     pub record: Option<u8>,
     /// One bit for each index of `State::entries` that is in this log and is not void.
     pub binding_entries: u8,
@@ -51,6 +56,8 @@ pub struct Replica {
     pub accepted_epoch: u8,
     pub log: Log,
     pub process: Option<Process>,
+    /// Whether it has lost its process although its log had no other record. Only a mutation sets this.
+    pub is_discarded_early: bool,
 }
 
 impl Replica {

@@ -12,6 +12,7 @@ pub const BASE: Execution = Execution {
     max_change_count: 1,
     max_drift_count: 1,
     has_undecided_votes: true,
+    has_retractions: false,
 
     checks_progress: false,
     mutation: None,
@@ -23,14 +24,30 @@ const THREE_EPOCHS: Execution =
 const FOUR_MEMBERS: Execution =
     Execution { replica_count: 4, initial_member_count: 4, max_change_count: 0, ..BASE };
 const LEARNER: Execution = Execution { replica_count: 4, max_epoch_count: 1, ..BASE };
+const TWO_MEMBERS: Execution = Execution { initial_member_count: 2, max_entry_count: 2, ..BASE };
 
 #[test]
 fn drift_with_takeovers_and_changes_keeps_all_properties() {
-    for model in
-        [Execution { max_entry_count: 2, ..BASE }, TWO_DRIFTS, THREE_EPOCHS, FOUR_MEMBERS, LEARNER]
-    {
+    for model in [
+        Execution { max_entry_count: 2, ..BASE },
+        TWO_DRIFTS,
+        THREE_EPOCHS,
+        FOUR_MEMBERS,
+        LEARNER,
+        TWO_MEMBERS,
+    ] {
         assert_no_violation(model);
     }
+}
+
+#[test]
+fn retractions_by_the_author_keep_all_properties() {
+    for model in [BASE, FOUR_MEMBERS, LEARNER] {
+        assert_no_violation(Execution { has_retractions: true, ..model });
+    }
+    let model = Execution { has_retractions: true, ..FOUR_MEMBERS };
+    assert_mutation(model, Mutation::LoadFromOtherSource, Violation::Unrecoverable);
+    assert_mutation(model, Mutation::RetractReleasedEntry, Violation::LostOutput);
 }
 
 #[test]
@@ -71,6 +88,13 @@ fn majority_that_voids_an_entry_loses_output() {
 #[test]
 fn keeping_a_process_that_ran_a_dropped_record_loses_output() {
     assert_mutation(THREE_EPOCHS, Mutation::KeepProcess, Violation::LostOutput);
+}
+
+#[test]
+fn discarding_a_process_before_its_record_is_replaced_breaks_p6() {
+    for model in [BASE, FOUR_MEMBERS] {
+        assert_mutation(model, Mutation::DiscardBeforeReplacement, Violation::Unrecoverable);
+    }
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! The ends that name a final step: an exit, and the stop of a frozen match (rules 27 and 28).
 //!
-//! A forced stop or a loss names no step and only disables claims, so it needs no action. `progress` checks
-//! when a loss may be recorded. A replica that learns of an end is one that takes no further action.
+//! A forced stop or a loss names no step and only disables claims, so it needs no action. The `forced_stop`
+//! model checks which files it exports. `progress` checks when a loss may be recorded.
+//! A replica that learns of an end is one that takes no further action.
 
 use super::log::Log;
 use super::mutation::Mutation;

@@ -316,7 +316,7 @@ impl Specification for Replication {
             Violation::Unrecoverable => self.is_unrecoverable(state),
             Violation::Stall => self.checks_progress && self.can_stall(state),
             Violation::NeedlessLoss => self.checks_progress && self.can_record_needless_loss(state),
-            Violation::DamagedOutput => false,
+            Violation::DamagedOutput | Violation::FalseDamageReport => false,
         }
     }
 

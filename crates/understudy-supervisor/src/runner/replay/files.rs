@@ -117,12 +117,8 @@ impl ReplayFiles {
     }
 
     fn import_member(&self, pack_path: &Path, member: &ContentReference) -> io::Result<()> {
-        let (mut file, mut header, mut table) =
-            (File::open(pack_path)?, [0; pack::HEADER_BYTES], Vec::new());
-        file.read_exact(&mut header)?;
-        header.chain(&file).take(pack::get_table_length(header) as u64).read_to_end(&mut table)?;
-        let offset =
-            pack::find_member_offset(&table, &member.hash).ok_or(io::ErrorKind::NotFound)?;
+        let mut file = File::open(pack_path)?;
+        let offset = pack::read_member_offset(&file, &member.hash)?;
         file.seek(SeekFrom::Start(offset))?;
         let mut writer = self.cache.begin_insert(member)?;
         io::copy(&mut file.take(member.size), &mut writer)?;

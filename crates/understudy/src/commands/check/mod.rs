@@ -1,10 +1,12 @@
 //! `understudy check`: runs a program, then runs its log again through snapshots, and compares.
 
+mod agones;
 mod gateway;
 mod instructions;
 mod memory;
 mod play;
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -13,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use understudy_protocol::agones::GameServerIdentity;
 use understudy_protocol::destination::{Destination, validate_destinations};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{OutputDigest, Step};
@@ -29,12 +32,16 @@ use self::gateway::{EXCHANGE_INTERVAL, LocalGateway};
 use self::instructions::find_untrappable_instructions;
 use self::memory::MemorySamples;
 use self::play::{Player, report_load, report_traffic};
+use crate::assignment::parse_assignment;
 use crate::findings::{Findings, Severity};
+use crate::images::import_locally;
 use crate::output::{escape_controls, print_bytes};
 use crate::program::ProgramArguments;
 use crate::system_hashes::capture_system_tree;
 
-/// The real time after which the first run stops early. With its replay, the check takes a minute.
+/// The real time in which the program must open its ports.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// The real time from then on, after which the first run stops early.
 const RUN_TIMEOUT: Duration = Duration::from_secs(20);
 const HANG_TIMEOUT_SECONDS: u32 = 20;
 /// The time between two inputs of a player.
@@ -64,6 +71,9 @@ pub struct CheckArguments {
     /// A file whose bytes a player sends to each port 10 times a second
     #[arg(long = "input", value_name = "FILE")]
     input_path: Option<PathBuf>,
+    /// An annotation of the allocation that follows the first Ready of the Agones SDK
+    #[arg(long = "annotation", value_name = "K=V", requires = "agones", value_parser = parse_assignment)]
+    annotations: Vec<(String, String)>,
     /// Write a recording of the run for `understudy replay`
     #[arg(long = "record", value_name = "FILE")]
     recording_path: Option<PathBuf>,
@@ -72,8 +82,9 @@ pub struct CheckArguments {
 impl CheckArguments {
     fn create_program_spec(&self) -> Result<ProgramSpec> {
         let mut program = self.program.create_program_spec()?;
-        program.read_paths.extend(program.working_directory.clone());
-        for path in program.read_paths.iter().chain([&program.program]) {
+        let is_on_host = self.program.image.is_none();
+        program.read_paths.extend(program.working_directory.clone().filter(|_| is_on_host));
+        for path in program.read_paths.iter().chain(is_on_host.then_some(&program.program)) {
             std::fs::metadata(path).with_context(|| format!("cannot read {path:?}"))?;
         }
         let udp_ports =
@@ -101,21 +112,36 @@ impl CheckArguments {
 }
 
 pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
-    let (program, input) = (arguments.create_program_spec()?, arguments.read_input()?);
+    let (mut program, input) = (arguments.create_program_spec()?, arguments.read_input()?);
     let destinations = &arguments.destinations;
     validate_destinations(destinations).map_err(anyhow::Error::msg)?;
+    if let Some(spec) = &program.agones {
+        spec.validate_spec(&program.ports)?;
+    }
     let host = LocalHost::new()?;
-    capture_system_tree(&host.system_files)?;
+    match &arguments.program.image {
+        Some(image) => {
+            let result = import_locally(image, &host)?.configure_program(program);
+            program = result.with_context(|| format!("cannot use image {image}"))?;
+        }
+        None => capture_system_tree(&host.system_files)?,
+    }
     let options = RunnerOptions {
         host: Some(host.clone()),
         digest_interval: Some(1),
         measures_computation: true,
+        is_recorded: arguments.recording_path.is_some(),
         // Backends answer in real time, so a skipped wait would be a timeout.
         uses_real_time: !destinations.is_empty(),
         ..Default::default()
     };
     let mut runner = LocalRunner::new(program.clone(), options)?;
     runner.push_event(&Event::Destinations(destinations.clone()));
+    if program.agones.is_some() {
+        let (name, uid) = ("check".to_owned(), "0".to_owned());
+        let identity = GameServerIdentity { name, uid, labels: BTreeMap::new() };
+        runner.push_event(&Event::GameServerIdentity(Box::new(identity)));
+    }
     let mut samples = MemorySamples::new();
     let result = run_program(
         &mut runner,
@@ -123,6 +149,7 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
         &program.ports,
         destinations,
         input.as_deref(),
+        &arguments.annotations.iter().cloned().collect(),
         *arguments.duration,
     );
     if let Some(path) = &arguments.recording_path {
@@ -168,9 +195,11 @@ fn run_program(
     ports: &[Port],
     destinations: &[Destination],
     input: Option<&[u8]>,
+    annotations: &BTreeMap<String, String>,
     duration: Duration,
 ) -> Result<(Vec<Player>, Option<Checkpoint>)> {
-    let (deadline, mut checkpoint) = (Instant::now() + RUN_TIMEOUT, None);
+    let timeout = if ports.is_empty() { RUN_TIMEOUT } else { START_TIMEOUT };
+    let (mut deadline, mut checkpoint) = (Instant::now() + timeout, None);
     let (mut unjoined_ports, mut players) = (ports.to_vec(), Vec::new());
     let (mut gateway, mut interval, mut next_input_time) = (None, INPUT_INTERVAL, Duration::ZERO);
     if !destinations.is_empty() {
@@ -194,6 +223,7 @@ fn run_program(
         if samples.is_sample_due() {
             samples.take_sample(runner)?;
         }
+        agones::answer_report(runner, annotations);
         if let Some(gateway) = &mut gateway {
             gateway.exchange_frames(runner)?;
             if runner.get_elapsed_time() < next_input_time {
@@ -202,6 +232,11 @@ fn run_program(
             next_input_time = runner.get_elapsed_time() + INPUT_INTERVAL;
         }
         let listening_ports = runner.get_transcript().listening_ports.clone();
+        if !unjoined_ports.is_empty()
+            && unjoined_ports.iter().all(|it| listening_ports.contains(it))
+        {
+            deadline = Instant::now() + RUN_TIMEOUT;
+        }
         let new_ports = unjoined_ports.extract_if(.., |port| listening_ports.contains(port));
         players.extend(new_ports.map(|port| Player {
             index: runner.join_player(port),
@@ -233,6 +268,9 @@ fn report_run(
     let (severity, ending) = match &transcript.status.exit_status {
         None => (Severity::Ok, "was still running".to_owned()),
         Some(status @ ExitStatus::Exited(0)) => (Severity::Ok, status.to_string()),
+        Some(status @ ExitStatus::Signaled(15)) if agones::has_shut_down(transcript) => {
+            (Severity::Ok, format!("{status}, after its Shutdown"))
+        }
         Some(status) => (Severity::Failure, status.to_string()),
     };
     let (elapsed, step) = (runner.get_elapsed_time(), transcript.status.step);
@@ -243,6 +281,7 @@ fn report_run(
     )?;
 
     let mut has_failed = severity == Severity::Failure;
+    has_failed |= agones::report_readiness(findings, transcript)?;
     for port in &transcript.listening_ports {
         findings.report_finding(Severity::Ok, "port", format_args!("listens on {port}"))?;
     }
@@ -259,6 +298,9 @@ fn report_run(
             let tail = &stream[stream.len().saturating_sub(CONSOLE_TAIL_BYTES)..];
             print_bytes(escape_controls(&String::from_utf8_lossy(tail), &['\n', '\t']).as_bytes())?;
         }
+    }
+    if let Some(crash) = &transcript.crash {
+        findings.report_finding(Severity::Warning, "crash", crash)?;
     }
     for path in runner.list_hidden_paths() {
         let text = format_args!("it looked for {path:?}, which is hidden without --read");

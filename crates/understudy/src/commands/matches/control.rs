@@ -5,7 +5,7 @@ use understudy_operator::ApiClient;
 use understudy_operator::api::{IssueTokensRequest, MigrateRequest};
 use understudy_protocol::token::generate_random_bytes;
 
-use super::inspect::describe_match;
+use super::inspect::{describe_match, warn_of_undecided_votes};
 use crate::output::{print_json, print_line};
 
 #[derive(clap::Args)]
@@ -42,7 +42,7 @@ pub struct MigrateArguments {
     /// The host to leave [default: the host of the primary, which hands over to the backup]
     #[arg(long = "from", value_name = "HOST")]
     from_host: Option<String>,
-    /// The host of the new replica [default: the cluster chooses]
+    /// The host that takes the position of that member [default: the cluster chooses]
     #[arg(long = "to", value_name = "HOST")]
     to_host: Option<String>,
     /// Print JSON
@@ -123,9 +123,8 @@ pub async fn signal_match(client: &ApiClient, arguments: SignalArguments) -> Res
 
 pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<()> {
     let summary = client.stop_match(&arguments.name, *arguments.timeout).await?;
-    // The match has ended even if this request fails.
-    let reason = client.get_match(&arguments.name).await.ok().and_then(|details| details.reason);
-    if reason.is_some_and(|reason| reason.ends_with("not saved yet")) {
+    warn_of_undecided_votes(&summary);
+    if summary.has_unsaved_results {
         eprintln!(
             "warning: the results are not saved yet; keep the hosts running until `match files` succeeds"
         );

@@ -10,6 +10,7 @@ use understudy_operator::{ApiClient, ClientError};
 use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 use understudy_supervisor::unpack_archive;
 
+use super::inspect::{describe_unverified_files, warn_of_undecided_votes};
 use crate::output::print_bytes;
 
 /// How long `--follow` keeps retrying while the output is unavailable.
@@ -57,7 +58,9 @@ fn should_retry(error: &ClientError, answered_at: &mut Instant, now: Instant) ->
 
 pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<()> {
     // The id keeps the output of a later match with the same name from being appended.
-    let MatchInfo { id, state, .. } = client.get_match(&arguments.name).await?.summary;
+    let summary = client.get_match(&arguments.name).await?.summary;
+    warn_of_undecided_votes(&summary);
+    let MatchInfo { id, state, .. } = summary;
     let is_running =
         matches!(state, MatchState::Protected | MatchState::Recovering | MatchState::Unverified);
     // A running match may produce output faster than it is printed.
@@ -76,8 +79,8 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
                     if let Some(length) =
                         chunk.length.filter(|it| chunk.bytes.is_empty() && *it > query.offset)
                     {
-                        eprintln!(
-                            "warning: the output from offset {} to {length} is withheld until a second disk has synced it",
+                        bail!(
+                            "the output from offset {} to {length} is withheld until enough disks have synced it",
                             query.offset
                         );
                     }
@@ -98,6 +101,13 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
 pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Result<()> {
     let mut archive = tempfile::tempfile().context("cannot create a temporary file")?;
     client.download_files(&arguments.name, &mut archive).await?;
+    // The download itself can decide between final files that differ. The match may have expired since.
+    if let Ok(details) = client.get_match(&arguments.name).await {
+        warn_of_undecided_votes(&details.summary);
+        if let Some(description) = describe_unverified_files(&details.summary) {
+            eprintln!("warning: match {}: {description}", arguments.name);
+        }
+    }
     let directory = &arguments.output_directory;
     let result = unpack_archive(&archive, directory);
     result.with_context(|| format!("cannot write to {}", directory.display()))
@@ -107,10 +117,15 @@ pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Re
 async fn write_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<u64> {
     let describe_error = || format!("cannot write {}", arguments.output_path.display());
     let path = path::absolute(&arguments.output_path)?;
+    // Every recording has a header. The hosts of a lost match may not have synced it.
+    let require_bytes = |byte_count| match byte_count {
+        0 => bail!("no host has saved any part of the recording of match {}", arguments.name),
+        _ => Ok(byte_count),
+    };
     // A rename would replace a link, a FIFO or a device.
     if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
         let mut file = File::create(&path).with_context(describe_error)?;
-        return Ok(client.download_recording(&arguments.name, &mut file).await?);
+        return require_bytes(client.download_recording(&arguments.name, &mut file).await?);
     }
     let directory = path.parent().with_context(describe_error)?;
     let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
@@ -123,10 +138,13 @@ async fn write_recording(client: &ApiClient, arguments: RecordingArguments) -> R
         file.persist(&partial_path).with_context(describe_error)?;
         bail!("{error}; the first {byte_count} bytes are in {}", partial_path.display());
     }
-    Ok(file.persist(&path).with_context(describe_error)?.metadata()?.len())
+    let byte_count = require_bytes(file.as_file().metadata()?.len())?;
+    file.persist(&path).with_context(describe_error)?;
+    Ok(byte_count)
 }
 
 pub async fn download_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<()> {
+    warn_of_undecided_votes(&client.get_match(&arguments.name).await?.summary);
     if ends_at_quota(write_recording(client, arguments).await?) {
         eprintln!(
             "warning: the recording has reached its quota of {RECORDING_QUOTA_BYTES} bytes; \

@@ -8,12 +8,14 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::{format_duration, format_rfc3339_millis, format_rfc3339_seconds};
 use strum::VariantNames;
 use understudy_operator::ApiClient;
-use understudy_operator::api::{Failover, ListMatchesQuery, MatchDetails, MatchInfo, MatchState};
+use understudy_operator::api::{
+    Failover, ListMatchesQuery, MatchDetails, MatchInfo, MatchState, Phase,
+};
 
+use crate::assignment::parse_assignment;
 use crate::output::{
     format_optional, print_joined_arrays, print_json, print_line, print_table, print_titled_table,
 };
-use crate::program::parse_assignment;
 
 #[derive(clap::Args)]
 pub struct ListArguments {
@@ -22,12 +24,19 @@ pub struct ListArguments {
     #[arg(value_parser = PossibleValuesParser::new(MatchState::VARIANTS)
         .try_map(|name| name.parse::<MatchState>()))]
     state: Option<MatchState>,
-    /// List only the matches that have their primary, backup or spare on this host
+    /// List only the matches that have a member or staged pages on this host
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
     /// List only the matches that have this label
     #[arg(long = "label", value_name = "K=V", value_parser = parse_assignment)]
     labels: Vec<(String, String)>,
+    /// List only the matches that this pool has started
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
+    /// List only the matches in this phase
+    #[arg(long)]
+    #[arg(value_parser = PossibleValuesParser::new(Phase::VARIANTS).try_map(|name| name.parse::<Phase>()))]
+    phase: Option<Phase>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -46,6 +55,8 @@ pub async fn list_matches(client: &ApiClient, arguments: ListArguments) -> Resul
     let query = ListMatchesQuery {
         state: arguments.state,
         host: arguments.host,
+        pool: arguments.pool,
+        phase: arguments.phase,
         labels: join_values(arguments.labels.iter().map(|(key, value)| format!("{key}={value}"))),
         ..ListMatchesQuery::default()
     };
@@ -107,9 +118,41 @@ pub fn describe_match(summary: &MatchInfo) -> String {
     }
 }
 
+/// Returns `None` if the match is over, or its agent reports no members.
+fn describe_copies(MatchDetails { summary, shortage_cause, .. }: &MatchDetails) -> Option<String> {
+    let cause = shortage_cause.map(|cause| format!(", because {}", cause.get_description()));
+    let (member_count, copy_count) = (summary.members.len(), summary.copy_count);
+    (member_count > 0)
+        .then(|| format!("{member_count} of {copy_count}{}", cause.unwrap_or_default()))
+}
+
+fn describe_undecided_votes(MatchInfo { undecided_count, .. }: &MatchInfo) -> Option<String> {
+    (*undecided_count > 0).then(|| {
+        format!("{undecided_count} of the drifts had no majority, so the results may be those of a damaged replica")
+    })
+}
+
+/// Returns why the final files may be wrong, if no second member has confirmed them.
+pub fn describe_unverified_files(summary: &MatchInfo) -> Option<String> {
+    let description = "no second member has confirmed the final files, so they may be damaged or lack the last steps";
+    summary.has_unverified_files.then(|| description.into())
+}
+
+/// Prints a warning if a vote of the match was undecided.
+pub fn warn_of_undecided_votes(summary: &MatchInfo) {
+    if let Some(description) = describe_undecided_votes(summary) {
+        eprintln!("warning: match {}: {description}", summary.name);
+    }
+}
+
 fn print_properties(details: &MatchDetails) -> Result<()> {
     let summary = &details.summary;
     let labels = summary.labels.iter().map(|(key, value)| format!("{key}={value}"));
+    let annotations = summary.annotations.iter().map(|(key, value)| format!("{key}={value}"));
+    let counters =
+        (details.counters.iter()).map(|(key, it)| format!("{key}={}/{}", it.count, it.capacity));
+    let lists = (details.lists.iter())
+        .map(|(key, it)| format!("{key}=[{}]/{}", it.values.join(" "), it.capacity));
     let format_time = |time| format_rfc3339_seconds(time).to_string();
     let overload = details.overload.as_ref();
     let properties = [
@@ -117,6 +160,7 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Id", Some(summary.id.clone())),
         ("State", Some(summary.state.to_string())),
         ("Exit", summary.exit_status.as_ref().map(ToString::to_string)),
+        ("Crash", details.crash.as_ref().map(|crash| crash.description.clone())),
         ("Reason", details.reason.clone().filter(|_| summary.exit_status.is_none())),
         ("Since", details.changed_at.filter(|_| summary.ended_at.is_none()).map(format_time)),
         ("Epoch", Some(summary.epoch.to_string())),
@@ -124,13 +168,23 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Backup", summary.backup.clone()),
         ("Spare", summary.spare.clone()),
         ("Members", join_values(&summary.members)),
+        ("Copies", describe_copies(details)),
+        ("Results", summary.has_unsaved_results.then(|| "not saved yet".into())),
         ("Ports", join_values(&summary.ports)),
+        ("Pool", summary.pool.clone()),
+        ("Phase", summary.phase.map(|phase| phase.to_string())),
+        ("Allocated", summary.allocated_at.map(format_time)),
         ("Labels", join_values(labels)),
+        ("Annotations", join_values(annotations)),
+        ("Counters", join_values(counters)),
+        ("Lists", join_values(lists)),
         ("Reserved", Some(ByteSize(details.memory_request_bytes).to_string())),
         ("Recorded", Some(details.is_recorded.to_string())),
         ("Created", Some(format_time(summary.created_at))),
         ("Ended", summary.ended_at.map(format_time)),
         ("Drifts", Some(summary.drift_count.to_string())),
+        ("Undecided", describe_undecided_votes(summary)),
+        ("Unverified", describe_unverified_files(summary)),
         ("Preemptions", Some(summary.preemption_count.to_string())),
         ("Memory drift", details.memory_drift_step.map(|step| format!("from step {step}"))),
         ("Unsupported", join_values(&details.unsupported_features)),

@@ -70,3 +70,15 @@ async fn time_slices_of_a_racing_thread_survive_three_host_deaths_and_replay() {
     server.run_command(&format!("match recording {MATCH_NAME} --output recording"));
     server.run_command("replay recording");
 }
+
+#[tokio::test]
+async fn a_recorded_match_replays_beyond_a_counting_spin_of_its_tick_thread() {
+    let context = TestContext::acquire_context("recorded_spin");
+    let program = build_tcp_server(&context, "command_server.c");
+    let server = ProxiedMatch::start_match(context, &program).await;
+    let count = server.connect_client().await.fetch_reply("native count").await;
+    assert!(count.parse::<u64>().unwrap() > 0);
+    server.assert_no_drift().await;
+    server.run_command(&format!("match recording {MATCH_NAME} --output recording"));
+    server.run_command("replay recording");
+}

@@ -46,8 +46,8 @@ async fn a_match_leaves_a_member_that_needs_its_hung_disk() {
         let path = directory.join(format!("{member:?}"));
         let reply = client.fetch_reply(&format!("read {}", path.display())).await;
         assert_eq!(reply, format!("{member:?}"));
-        let after = server.testbed.wait_until_protected().await.unwrap().remove(0);
-        assert!(![&after.primary, &after.backup].contains(&&hung_host), "{after:?}");
+        let hung_host = hung_host.unwrap();
+        server.wait_for_details(|it| !it.summary.members.contains(&hung_host)).await;
     }
     server.assert_no_drift().await;
 }

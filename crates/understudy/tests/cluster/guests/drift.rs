@@ -35,7 +35,9 @@ async fn rdrand_in_the_output_replaces_backups_with_backoff_and_never_forks() {
     wait_for_play(&mut players).await;
 
     let drifts = list_failovers(&details, Drift);
-    assert!(drifts.is_sorted_by(|earlier, later| earlier.drift_step < later.drift_step));
+    // Each of the two followers is repaired at most once for a step. A late one has a report of its own.
+    let steps: Vec<_> = drifts.iter().map(|drift| drift.drift_step).collect();
+    assert!(steps.is_sorted() && steps.windows(3).all(|it| it[0] < it[2]), "{steps:?}");
     assert!(details.summary.drift_count >= 2 && details.summary.preemption_count == 0);
 
     // A replay executes the instruction a third time, so it first differs at the reported step.
@@ -70,15 +72,15 @@ async fn memory_digests_report_drift_that_no_output_shows() {
     server.assert_no_drift().await;
     let signaled_at = std::time::Instant::now();
     server.send_user_signal();
-    // Each new backup differs too, and stays for the backoff.
+    // Each new copy differs too, and stays for the backoff.
     let is_reported =
         |it: &MatchDetails| it.memory_drift_step.is_some() && !list_failovers(it, Drift).is_empty();
     let details = server.wait_for_details(is_reported).await;
     assert!(list_failovers(&details, Drift).iter().all(|failover| failover.drift_step.is_none()));
     wait_for_play(&mut players).await;
-    // The backoff doubles from 2 s.
+    // Both followers differ at once, and the backoff then doubles from 2 s.
     let drift_count = server.wait_for_details(is_reported).await.summary.drift_count;
-    assert!(drift_count <= 1 + (2 + signaled_at.elapsed().as_secs()).ilog2(), "{drift_count}");
+    assert!(drift_count <= 3 + (1 + signaled_at.elapsed().as_secs()).ilog2(), "{drift_count}");
     server.run_command(&format!("match migrate {MATCH_NAME}"));
     wait_for_play(&mut players).await;
 }
@@ -87,7 +89,9 @@ async fn memory_digests_report_drift_that_no_output_shows() {
 async fn a_spin_stays_in_step_and_a_preemption_is_counted_apart_from_drift() {
     let context = TestContext::acquire_context("spins");
     let program = build_tcp_server(&context, "command_server.c");
-    let mut server = ProxiedMatch::start_match(context, &program).await;
+    // A recorded match has no native thread beside others.
+    let testbed = context.start_testbed(3).await;
+    let mut server = ProxiedMatch::start_with_options(context, testbed, &program, "").await;
     assert_eq!(server.connect_client().await.fetch_reply("spin").await, "done");
     server.fail_host(Member::Primary).await;
 

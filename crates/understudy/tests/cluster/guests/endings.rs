@@ -35,6 +35,7 @@ async fn a_hung_match_ends_with_a_reason() {
 #[tokio::test]
 async fn a_recording_replays_failovers_and_a_crash() {
     let context = TestContext::acquire_context("recording");
+    let output_directory = context.output_directory.clone();
     let program = build_tcp_server(&context, "command_server.c");
     let mut server = ProxiedMatch::start_match(context, &program).await;
     // After two takeovers, the primary is a replica that did not exist at the start.
@@ -45,10 +46,16 @@ async fn a_recording_replays_failovers_and_a_crash() {
     let reply = server.connect_client().await.fetch_reply("crash").await;
     assert!(reply.starts_with("crashing at "), "{reply}");
     assert_eq!(server.wait_for_exit().await, ExitStatus::Signaled(11));
+    let details = server.run_command(&format!("match show {MATCH_NAME}"));
+    assert!(details.contains("signal 11 in thread "), "{details}");
+    server.run_command(&format!("match files {MATCH_NAME} --output-dir files"));
 
     server.run_command(&format!("match recording {MATCH_NAME} --output recording"));
-    let output = server.create_command("replay recording").output().unwrap();
+    let output = server.create_command("replay recording --output-dir replayed").output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
     assert_eq!(assert_success(output), server.wait_for_console("crashing at ").await);
     assert!(stderr.contains("terminated by signal 11"), "{stderr}");
+    let [stored_core, replayed_core] = ["files", "replayed"]
+        .map(|name| std::fs::read(output_directory.join(name).join("understudy.core")).unwrap());
+    assert!(stored_core.starts_with(b"\x7fELF") && stored_core == replayed_core);
 }

@@ -2,6 +2,7 @@
 
 mod backends;
 mod backlog;
+mod browsers;
 mod computation;
 mod disks;
 mod drift;
@@ -9,11 +10,14 @@ mod endings;
 mod files;
 mod gateway_cluster;
 mod hosts;
+mod images;
 mod isolation;
 mod outbound;
 mod player_addresses;
 mod proxied_match;
 mod redis;
+mod relays;
+mod routes;
 mod streams;
 mod system_files;
 mod teeworlds;

@@ -12,11 +12,12 @@ use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 use understudy_bench::load::starter::MatchStarter;
+use understudy_bench::testbed::disk::Disk;
 use understudy_bench::wait::wait_until;
 use understudy_guests::backend::{BackendCommand, BackendConnection, build_backend_client};
 use understudy_operator::api::MatchState;
 use understudy_protocol::program::ProgramSpec;
-use understudy_testing::{assert_success, expect_success};
+use understudy_testing::{assert_success, enter_wrapper, expect_success};
 
 use super::gateway_cluster::GatewayCluster;
 use super::proxied_match::{MATCH_NAME, PORT_NUMBER, TIMEOUT};
@@ -108,6 +109,23 @@ async fn a_starting_match_is_listed_and_followed_and_survives_its_primary() {
         fixture.listener.into_std().unwrap().accept().unwrap_err().kind(),
         ErrorKind::WouldBlock
     );
+}
+
+/// No later primary could finish the capture, so each would hand the match to the next.
+#[tokio::test]
+async fn a_starting_match_has_no_record_until_its_files_are_captured() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let mut fixture = Fixture::new("outbound-capture", 2).await;
+    fixture.program.read_paths.push(directory.path().display().to_string());
+    std::fs::create_dir(directory.path().join("maps")).unwrap();
+    let _hang = Disk::new(directory.path().join("maps")).hang_disk().unwrap();
+    let start = fixture.spawn_start(MATCH_NAME, &fixture.get_connect_option());
+    assert_start_fails(start, &["the declared paths"]).await;
+    let listing = expect_success(&mut fixture.cluster.create_command("match list"));
+    assert!(!listing.contains(MATCH_NAME), "{listing}");
 }
 
 #[tokio::test]

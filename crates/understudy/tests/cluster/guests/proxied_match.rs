@@ -62,10 +62,20 @@ impl ProxiedMatch {
         testbed: Testbed,
         program: &ProgramSpec,
     ) -> Self {
+        Self::start_with_options(context, testbed, program, "--record").await
+    }
+
+    /// Runs `match start` with `options`, which are separated by spaces.
+    pub async fn start_with_options(
+        context: TestContext,
+        testbed: Testbed,
+        program: &ProgramSpec,
+        options: &str,
+    ) -> Self {
         let mut command = context.create_operator_command(
             &testbed,
             &format!(
-                "match start --name {MATCH_NAME} --record --hang-timeout {}s --memory-limit {}",
+                "match start --name {MATCH_NAME} {options} --hang-timeout {}s --memory-limit {}",
                 program.hang_timeout_seconds, program.memory_limit_bytes
             ),
         );
@@ -108,11 +118,11 @@ impl ProxiedMatch {
         let host_index = self.testbed.find_host(host.as_deref()).unwrap();
         self.testbed.stop_host(host_index).unwrap();
         let after = self.testbed.wait_until_protected().await.unwrap().remove(0);
-        assert!(after.epoch > before.epoch, "{after:?}");
+        assert!(after.epoch > before.epoch || matches!(member, Member::Backup), "{after:?}");
         replace_host(&mut self.testbed, host_index).await;
     }
 
-    /// Asserts that no backup was replaced for drift or preemption, and that the memory digests of
+    /// Asserts that no process was replaced for drift or preemption, and that the memory digests of
     /// this epoch agree.
     pub async fn assert_no_drift(&self) {
         let details = self.get_details().await;

@@ -4,13 +4,14 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use rustix::io::Errno;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use understudy_bench::testbed::DiskContent;
 use understudy_bench::wait::wait_until;
+use understudy_launcher::LocalClusterOptions;
 use understudy_testing::{enter_wrapper, expect_success};
 
 use super::proxied_match::{LineClient, Member, ProxiedMatch, TIMEOUT, build_tcp_server};
@@ -18,6 +19,8 @@ use crate::harness::TestContext;
 
 const SYSTEM_DIRECTORY: &str = "/usr/local/share";
 const HOST_COUNT: usize = 3;
+/// The host of the first primary, whose files the match must keep.
+const FIRST_HOST_INDEX: usize = 0;
 
 /// Runs the test again in a mount namespace with an empty system directory, and returns that directory there.
 pub fn enter_system_namespace() -> Option<&'static Path> {
@@ -53,7 +56,10 @@ impl DifferingHosts {
         read_paths: &[&str],
     ) -> Self {
         let context = TestContext::acquire_context(name);
-        let (mut testbed, mut directories) = (context.start_testbed(HOST_COUNT).await, Vec::new());
+        // The tests name the primary, so no stall of the test machine may replace it.
+        let mut cluster = LocalClusterOptions::new(HOST_COUNT);
+        cluster.limits.failure_timeout = Some(Duration::from_millis(500));
+        let (mut testbed, mut directories) = (context.start_cluster(cluster).await, Vec::new());
         for host_index in 0..HOST_COUNT {
             let directory = context.output_directory.join(format!("system-{host_index}"));
             fs::create_dir(&directory).unwrap();
@@ -81,7 +87,9 @@ impl DifferingHosts {
         ]));
         let mut program = build_tcp_server(&context, "storage_server.py");
         program.read_paths.extend(read_paths.iter().map(|path| path.to_string()));
-        let server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
+        let options =
+            format!("--record --primary-host {}", testbed.list_hosts()[FIRST_HOST_INDEX].name);
+        let server = ProxiedMatch::start_with_options(context, testbed, &program, &options).await;
         Self { client: server.connect_client().await, server, mount_point, directories }
     }
 
@@ -96,7 +104,7 @@ impl DifferingHosts {
 
     /// Asserts that each of three later primaries gives unopened files of the first, and none of its own.
     async fn assert_first_version_through_failovers(&mut self) {
-        let first = self.find_primary().await;
+        let first = FIRST_HOST_INDEX;
         for round in 0..HOST_COUNT {
             self.server.fail_host(Member::Primary).await;
             // Neither a change time nor a new file beside them makes the files of a host the right ones.
@@ -137,7 +145,7 @@ async fn an_upgraded_host_gets_the_old_files_from_its_peers() {
         return;
     }
     let mut hosts = DifferingHosts::start_match("rolling-upgrade", SYSTEM_DIRECTORY, &[]).await;
-    let first = hosts.find_primary().await;
+    let first = FIRST_HOST_INDEX;
     let primary_name = &hosts.server.testbed.list_hosts()[first].name;
     let host_directory = hosts.server.testbed.get_directory().join("hosts").join(primary_name);
     for name in ["0", "1"] {

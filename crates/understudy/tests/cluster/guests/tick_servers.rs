@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use understudy_guests::build::{ServerKind, build_server};
+use understudy_guests::build::{ServerKind, build_server, wrap_server};
 use understudy_guests::driver::Player;
 use understudy_protocol::program::Transport::{Tcp, Udp};
+use understudy_protocol::program::{ExitStatus, ProgramSpec};
 
 use super::proxied_match::{FAILING_MEMBERS, PORT_NUMBER, ProxiedMatch, TIMEOUT};
 use crate::harness::TestContext;
@@ -26,11 +27,22 @@ pub async fn start_tick_server(
     environment: &[(&str, &str)],
 ) -> (ProxiedMatch, Vec<Player>) {
     let context = TestContext::acquire_context(test_name);
+    let mut program = build_tick_server(test_name, kind);
+    program.environment.extend(environment.iter().map(|&(key, value)| (key.into(), value.into())));
+    start_and_join(context, &program).await
+}
+
+fn build_tick_server(test_name: &str, kind: ServerKind) -> ProgramSpec {
     let output_directory = get_server_directory(test_name);
     std::fs::create_dir_all(&output_directory).unwrap();
-    let mut program = build_server(kind, PORT_NUMBER, &output_directory).unwrap();
-    program.environment.extend(environment.iter().map(|&(key, value)| (key.into(), value.into())));
-    let server = ProxiedMatch::start_match(context, &program).await;
+    build_server(kind, PORT_NUMBER, &output_directory).unwrap()
+}
+
+async fn start_and_join(
+    context: TestContext,
+    program: &ProgramSpec,
+) -> (ProxiedMatch, Vec<Player>) {
+    let server = ProxiedMatch::start_match(context, program).await;
     let mut players = Vec::new();
     for transport in [Udp, Tcp, Udp, Tcp] {
         players.push(Player::join_server(transport, server.address, INPUT_INTERVAL).await.unwrap());
@@ -47,7 +59,11 @@ pub async fn wait_for_play(players: &mut [Player]) {
 }
 
 async fn check_host_deaths(kind: ServerKind) {
-    let (mut server, mut players) = start_tick_server(&kind.to_string(), kind, &[]).await;
+    let (mut server, players) = start_tick_server(&kind.to_string(), kind, &[]).await;
+    play_through_host_deaths(&mut server, players).await;
+}
+
+async fn play_through_host_deaths(server: &mut ProxiedMatch, mut players: Vec<Player>) {
     for member in FAILING_MEMBERS {
         wait_for_play(&mut players).await;
         server.fail_host(member).await;
@@ -65,6 +81,17 @@ async fn threaded_cpp_survives_three_host_deaths() {
 #[tokio::test]
 async fn static_c_survives_three_host_deaths() {
     check_host_deaths(ServerKind::StaticC).await;
+}
+
+#[tokio::test]
+async fn a_server_behind_a_start_script_survives_three_host_deaths() {
+    let context = TestContext::acquire_context("start_script");
+    let program = wrap_server(build_tick_server("start_script", ServerKind::StaticC)).unwrap();
+    let (mut server, players) = start_and_join(context, &program).await;
+    play_through_host_deaths(&mut server, players).await;
+    server.run_command("match stop guest");
+    assert_eq!(server.wait_for_exit().await, ExitStatus::Exited(0));
+    server.wait_for_console(" ready\nthe server has logged 1 lines\n").await;
 }
 
 #[tokio::test]

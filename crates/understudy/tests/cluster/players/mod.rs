@@ -266,17 +266,49 @@ async fn closed_clients_lose_nothing_to_a_new_one_across_failovers() {
     assert_eq!(std::io::read_to_string(&request).unwrap(), "answer");
 }
 
+/// Cargo puts the library of the dev-dependency beside this test's executable.
+fn find_c_library() -> PathBuf {
+    std::env::current_exe().unwrap().with_file_name("libunderstudy_capi.so")
+}
+
 #[tokio::test]
 async fn c_example_receives_every_echo_across_a_takeover() {
-    let mut cluster = EchoCluster::start_cluster("c-example").await;
-    // Cargo puts the library of the dev-dependency beside this test's executable.
-    let library = std::env::current_exe().unwrap().with_file_name("libunderstudy_capi.so");
+    let cluster = EchoCluster::start_cluster("c-example").await;
     let include_directory =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../understudy-capi/include");
-    let arguments = ["-I".into(), include_directory, library];
+    let arguments = ["-I".into(), include_directory, find_c_library()];
     let program = cluster.compile_program("../understudy-capi/examples/echo_client.c", &arguments);
+    check_echo_example(cluster, tokio::process::Command::new(program)).await;
+}
 
-    let mut command = tokio::process::Command::new(program);
+/// It needs mono-mcs and mono-runtime. Mono is one of the two runtimes of Unity.
+#[tokio::test]
+async fn csharp_example_receives_every_echo_across_a_takeover() {
+    let cluster = EchoCluster::start_cluster("csharp-example").await;
+    let program = cluster.context.output_directory.join("EchoClient.exe");
+    let mut compiler = Command::new("mcs");
+    compiler.args([
+        "-warnaserror",
+        "-warn:4",
+        "-recurse:Runtime/*.cs",
+        "Samples~/EchoClient/EchoClient.cs",
+    ]);
+    compiler.arg(format!("-out:{}", program.display()));
+    expect_success(
+        compiler.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../clients/unity")),
+    );
+    let create_command = || {
+        let mut command = Command::new("mono");
+        command.arg(&program).env("LD_LIBRARY_PATH", find_c_library().parent().unwrap());
+        command
+    };
+    let output = create_command().arg("1").env("UNDERSTUDY_TOKEN", "none").output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.starts_with("InvalidArgument: ") && message.contains("ust1."), "{message}");
+    check_echo_example(cluster, create_command().into()).await;
+}
+
+async fn check_echo_example(mut cluster: EchoCluster, mut command: tokio::process::Command) {
     command
         .arg("500")
         .env("UNDERSTUDY_TOKEN", cluster.run_command("match token echo --lifetime 10m"));

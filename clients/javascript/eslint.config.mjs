@@ -1,0 +1,7 @@
+import typescript from "typescript-eslint";
+
+export default [
+  { ignores: ["build", "eslint.config.mjs"] },
+  ...typescript.configs.recommendedTypeChecked,
+  { languageOptions: { parserOptions: { projectService: true } } },
+];

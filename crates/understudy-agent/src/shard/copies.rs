@@ -1,0 +1,110 @@
+//! The part of a shard in transfers: the task that sends one, and the exchange of the process of a replica.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use rustix::event::epoll;
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+use understudy_core::replica::{ReplicaEvent, TransferProgress, TransferRequest};
+use understudy_core::transfer::TransferId;
+
+use super::Shard;
+use super::slot::Slot;
+use crate::clock::read_host_time;
+use crate::mailbox::LoadedSnapshot;
+use crate::return_path::ReturnPath;
+use crate::spare_pool::HostedProcess;
+use crate::transfer::{self, SnapshotOrder, Source};
+
+pub(super) struct TransferTask {
+    id: TransferId,
+    order: Option<oneshot::Sender<SnapshotOrder>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Slot {
+    pub(super) fn start_transfer(&mut self, return_path: ReturnPath, request: TransferRequest) {
+        // A replica without a process cancels its transfer.
+        let Some(snapshots) = self.get_snapshot_port() else { return };
+        let source = Arc::new(Source {
+            host: return_path.host.clone(),
+            descriptor: self.replica.get_descriptor().clone(),
+            snapshots,
+            memory_limit_bytes: self.replica.get_program().memory_limit_bytes,
+        });
+        let (order, order_receiver) = oneshot::channel();
+        let (id, progress_path) = (request.transfer.id, return_path.clone());
+        let task = return_path.spawn_operation(async move {
+            let report_progress = async move |progress| {
+                progress_path.send_event(ReplicaEvent::Transfer(id, progress)).await
+            };
+            let result = transfer::send_transfer(&source, &request, order_receiver, report_progress).await;
+            let progress = match result.map_err(anyhow::Error::downcast) {
+                Ok(byte_count) => TransferProgress::Delivered { byte_count },
+                Err(Ok(refusal)) => TransferProgress::Refused(refusal),
+                Err(Err(error)) => {
+                    let (name, target) = (&source.descriptor.name, request.target.name);
+                    tracing::warn!(name, target, kind = ?request.transfer.kind, "transfer failed: {error:#}");
+                    TransferProgress::Failed
+                }
+            };
+            ReplicaEvent::Transfer(id, progress)
+        });
+        self.transfer =
+            Some(TransferTask { id, order: Some(order), _task: AbortOnDropHandle::new(task) });
+    }
+
+    pub(super) fn order_snapshot(&mut self, id: TransferId, order: SnapshotOrder) {
+        let transfer = self.transfer.as_mut().filter(|transfer| transfer.id == id);
+        if let Some(sender) = transfer.and_then(|transfer| transfer.order.take()) {
+            // A task that has ended has reported its failure.
+            let _ = sender.send(order);
+        }
+    }
+}
+
+impl Shard {
+    /// Takes the process out of the slot at `index`, if it has one.
+    fn detach_process(&mut self, index: usize) -> Option<HostedProcess> {
+        let slot = self.table.get_slot(index)?;
+        // The next slot of the process would not end a deferral.
+        slot.take_deferred_outputs(&mut self.output_buffer);
+        let hosted = slot.hosted.take()?;
+        // It fails only if the descriptor was never added.
+        let _ = epoll::delete(&self.epoll, hosted.process.steps.get_event_descriptor());
+        Some(hosted)
+    }
+
+    /// Ends the process that the replica at `index` has given up. If it has not failed, its pages stay in
+    /// the pool for the snapshot that follows.
+    pub(super) fn release_process(&mut self, index: usize) {
+        let hosted = self.detach_process(index);
+        if let Some((hosted, slot)) = hosted.zip(self.table.get_slot(index))
+            && !slot.replica.has_process_failed()
+        {
+            let replica = &slot.replica;
+            self.host.spares.insert_process(replica.get_descriptor(), replica.get_epoch(), hosted);
+        }
+    }
+
+    pub(super) fn load_snapshot(&mut self, snapshot: LoadedSnapshot) -> anyhow::Result<()> {
+        let LoadedSnapshot { replica, hosted, step, state } = snapshot;
+        let (index, _) = self.table.schedule_replica(replica).context("the replica has retired")?;
+        let slot = self.table.get_slot(index).context("the replica has retired")?;
+        slot.take_deferred_outputs(&mut self.output_buffer);
+        slot.replica.load_snapshot(read_host_time(), state)?;
+        drop(self.detach_process(index));
+        let slot = self.table.get_slot(index).context("the replica has retired")?;
+        let state_step = slot.replica.get_executed_step();
+        let message = format!("the pages are of step {step}, and the state of step {state_step}");
+        if step != state_step {
+            slot.replica
+                .handle_event(read_host_time(), ReplicaEvent::ProcessFailed(message.clone()));
+        }
+        ensure!(step == state_step, message);
+        slot.hosted = Some(hosted);
+        self.watch_process(index);
+        Ok(())
+    }
+}

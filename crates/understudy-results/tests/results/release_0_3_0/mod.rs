@@ -1,0 +1,41 @@
+//! The directory in which release 0.3.0 has stored the results of an ended match. It never changes.
+
+use std::process::Command;
+
+use understudy_protocol::records::{MatchRecord, ResultDigest, StoredRecord};
+use understudy_testing::expect_success;
+
+use super::*;
+
+/// Each chunk has a checksum that covers this identifier.
+const STORED_MATCH_ID: MatchId = MatchId(0x6172_5040_f66b_533b);
+
+fn compute_digest(bytes: &[u8]) -> ResultDigest {
+    let mut hasher = DigestWriter::default();
+    hasher.write_all(bytes).unwrap();
+    hasher.finish_digest()
+}
+
+#[test]
+fn reads_the_results_that_the_manifest_of_the_stored_record_names() {
+    let state = tempfile::tempdir().unwrap();
+    let directory = state.path().join(format!("results/{STORED_MATCH_ID}"));
+    std::fs::create_dir_all(&directory).unwrap();
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/results/release_0_3_0/ended");
+    expect_success(Command::new("cp").arg("-rT").args([&source, &directory]));
+
+    let store = Store::open_store(state.path()).unwrap();
+    let copy = store.find_copy(STORED_MATCH_ID).unwrap();
+    copy.load_inventory(&|| ()).unwrap();
+    assert_eq!(copy.read_stored_names().unwrap(), ["ended"]);
+    let record = MatchRecord::decode_record(&copy.read_record().unwrap().unwrap()).unwrap();
+    let manifest = record.end.unwrap().manifest.unwrap();
+    for stream in Stream::ALL {
+        let digest = compute_digest(&read_prefix(&copy, stream));
+        assert_eq!(digest.length, manifest.lengths[stream as usize]);
+        assert_eq!(Some(digest.hash), manifest.hashes[stream as usize]);
+    }
+    let [archive] = &copy.get_inventory().archives[..] else { panic!("expected one archive") };
+    assert_eq!(archive.origin, ArchiveOrigin::Replica(record.primary.replica));
+    assert_eq!(Ok(compute_digest(&read_archive(&copy, archive).unwrap())), manifest.files);
+}

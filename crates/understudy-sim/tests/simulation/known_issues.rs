@@ -1,0 +1,108 @@
+//! Tests of the behaviour that an open bug prevents. Each must fail with the id of its bug.
+
+use understudy_sim::Outcome;
+use understudy_sim::scenario::Target::{Backup, Primary, Spare};
+use understudy_sim::scenario::{Copies, Fault, Scenario, SpareDamage};
+use understudy_sim::time::MILLISECOND;
+
+use crate::fleet::list_late_seeds;
+use crate::isolated_hosts::{plan_arbiter_partition, run_early_crashes};
+use crate::large_matches::check_race_of_members;
+use crate::plans::plan_fault;
+use crate::spares::{START, run_with_replay};
+use crate::variants::{run_choices, run_variants, run_with_trace};
+
+/// Like `assert_freeze`, with a message that begins with `issue_id`.
+fn assert_freeze_of_issue(issue_id: &str, outcomes: &[Outcome], max_milliseconds: u64) {
+    let freeze = outcomes.iter().map(|it| it.longest_gap).max().unwrap();
+    assert!(
+        freeze <= max_milliseconds * MILLISECOND,
+        "{issue_id}: the freeze exceeds {max_milliseconds} ms: {freeze} ns"
+    );
+}
+
+/// Under constant pauses, a match of three members can be down to two when one dies.
+/// On 1 Gbit/s many seeds then exceed 3 s by seconds. On 10 Gbit/s a few do, by milliseconds.
+#[test]
+#[should_panic(expected = "K3: a freeze exceeds 3 s")]
+fn pauses_and_a_rack_loss_freeze_no_match_with_one_spare_for_3_s() {
+    let arguments = "--pauses --stall-interval-seconds 2 --arbiter-shard-count 4 \
+                     --link-mebibytes 119 --loss-count 1 --max-loss-interval-seconds 1";
+    let late_seeds = list_late_seeds(&format!("{arguments} --omits-second-spares"), 0..64);
+    assert_eq!(late_seeds, [], "K3: a freeze exceeds 3 s");
+}
+
+#[test]
+#[should_panic(expected = "CP1: the race takes a second failover")]
+fn race_of_two_members_with_staged_pages_takes_one_failover() {
+    check_race_of_members(&[Copies::Pages], "CP1: the race takes a second failover");
+}
+
+/// It takes 8.1 s.
+#[test]
+#[should_panic(expected = "CP1: the freeze exceeds")]
+fn only_follower_that_spins_after_a_slow_tick_is_replaced_on_its_host() {
+    let stop = Fault::DamageSpare(SpareDamage::Spinning);
+    let faults = [plan_fault(START, Primary, Fault::Crash, 0), plan_fault(3_400, Spare, stop, 0)];
+    let outcomes = run_variants(3, &faults, |scenario| {
+        scenario.matches[0].copies = Copies::Three;
+        scenario.matches[0].slow_tick = Some((8, 2_600 * MILLISECOND));
+    });
+    assert_freeze_of_issue("CP1", &outcomes, 7_500);
+}
+
+/// A stopped process is noticed only after 300 ms, and the copy follows.
+#[test]
+#[should_panic(expected = "CP1: the freeze exceeds")]
+fn death_at_the_moment_of_a_hang_of_the_spare_costs_at_most_500_ms() {
+    let outcomes = run_with_replay(&[
+        plan_fault(START, Spare, Fault::StopProcess, 5_000),
+        plan_fault(START, Primary, Fault::Crash, 0),
+    ]);
+    assert_freeze_of_issue("CP1", &outcomes, 500);
+}
+
+/// The takeover names the isolated spare.
+#[test]
+#[should_panic(expected = "ZO9: the freeze exceeds")]
+fn two_members_survive_two_crashes_before_the_isolation_of_their_spare_is_detected() {
+    assert_freeze_of_issue("ZO9", &run_early_crashes(&[Copies::Pages]), 3_000);
+}
+
+/// The match has two members, so that one of the three hosts is free for the primary.
+#[test]
+#[should_panic(expected = "ZO9: the primary stays until its backup reaches the arbiter")]
+fn primary_can_leave_while_the_only_other_rack_is_isolated() {
+    let faults = [
+        plan_arbiter_partition(Backup),
+        plan_fault(15_000, Primary, Fault::Migrate { destination: None }, 20_000),
+    ];
+    for outcome in run_choices(&[Copies::Pages], 3, &faults, |it| it.cluster.rack_count = 2) {
+        let first_host = outcome.records[0].member_hosts[0];
+        assert!(
+            outcome.records.iter().any(|it| !it.member_hosts.contains(&first_host)),
+            "ZO9: the primary stays until its backup reaches the arbiter: {outcome:?}"
+        );
+    }
+}
+
+/// Runs the line of `open_failures.jsonl` for `seed`, and panics with `issue_id` and the property that it violates.
+fn run_open_failure(issue_id: &str, seed: u64) {
+    let lines = include_str!("open_failures.jsonl").lines();
+    let mut scenarios = lines.map(|line| serde_json::from_str::<Scenario>(line).unwrap());
+    if let Err(violation) = run_with_trace(scenarios.find(|it| it.seed == seed).unwrap()) {
+        panic!("{issue_id}: {violation}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "FS7: P5 is violated")]
+fn follower_that_lacks_a_file_replaces_a_starved_primary() {
+    run_open_failure("FS7", 1_080_253);
+}
+
+#[test]
+#[should_panic(expected = "TC1: P5 is violated")]
+fn vote_ends_after_15_s_although_the_only_live_follower_pauses() {
+    run_open_failure("TC1", 1_376_630);
+}

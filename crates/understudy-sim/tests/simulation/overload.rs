@@ -1,0 +1,75 @@
+//! Shards that lack CPU, so that each call of a replica is late and its messages are old.
+
+use understudy_protocol::replication::TakeoverCause;
+use understudy_sim::scenario::Target::{Host, Member};
+use understudy_sim::scenario::{Copies, Fault, PlannedFault, ShardLoad, Target, Trigger};
+use understudy_sim::time::{MILLISECOND, SECOND};
+
+use crate::plans::{SETTLED_TIME, plan_fault};
+use crate::variants::{assert_each, assert_freeze, run_choices};
+
+/// Makes each turn of the shard of `target` wait for `wait_milliseconds`, and on average a sixth longer, for 12 s.
+fn overload_shard(target: Target, wait_milliseconds: u64) -> PlannedFault {
+    let min_wait = wait_milliseconds * MILLISECOND;
+    let load = ShardLoad { min_wait, mean_wait: min_wait / 6, advance_duration: 0 };
+    plan_fault(SETTLED_TIME, target, Fault::OverloadShard(load), 12_000)
+}
+
+#[test]
+fn match_plays_although_each_call_on_each_host_is_late_by_more_than_a_lease() {
+    let faults = [0, 1, 2, 3].map(|host| overload_shard(Host(host), 60));
+    let outcomes = run_choices(&[Copies::Two, Copies::Three, Copies::Four], 4, &faults, |it| {
+        it.matches[0].player_count = 1
+    });
+    assert_each(&outcomes, |it| {
+        !it.takeover_causes.contains(&TakeoverCause::UnreachableForPlayers)
+    });
+    assert_freeze(&outcomes, 2_000);
+}
+
+#[test]
+fn late_survivors_detect_the_crash_of_two_members() {
+    for (crashed_indexes, late_indexes) in [([0, 1], [2, 3]), ([2, 3], [0, 1])] {
+        let crashes =
+            crashed_indexes.map(|it| plan_fault(SETTLED_TIME + 100, Member(it), Fault::Crash, 0));
+        let faults = [late_indexes.map(|it| overload_shard(Member(it), 60)), crashes].concat();
+        assert_freeze(&run_choices(&[Copies::Four], 4, &faults, |_| {}), 2_000);
+    }
+}
+
+#[test]
+fn late_follower_does_not_depose_a_primary_whose_messages_it_has_not_read() {
+    let load =
+        ShardLoad { min_wait: 50 * MILLISECOND, mean_wait: 100 * MILLISECOND, advance_duration: 0 };
+    let faults = [plan_fault(SETTLED_TIME, Member(1), Fault::OverloadShard(load), 12_000)];
+    let outcomes = run_choices(&[Copies::Two], 2, &faults, |_| {});
+    assert_each(&outcomes, |it| it.takeover_count == 0);
+}
+
+#[test]
+fn takeover_and_change_of_members_wait_for_no_read_of_a_slow_arbiter() {
+    let faults = [
+        plan_fault(SETTLED_TIME, Host(0), Fault::DelayArbiter(1_200 * MILLISECOND), 12_000),
+        plan_fault(SETTLED_TIME + 500, Member(0), Fault::Crash, 0),
+        plan_fault(SETTLED_TIME + 500, Member(1), Fault::Crash, 0),
+    ];
+    let outcomes = run_choices(&[Copies::Four], 4, &faults, |_| {});
+    assert_each(&outcomes, |it| it.takeover_causes == [TakeoverCause::HostFailed]);
+    assert_freeze(&outcomes, 2_800);
+}
+
+/// The loss of a zone has this effect on the survivors.
+#[test]
+fn few_matches_move_when_all_hosts_become_slow_at_once() {
+    const MATCH_COUNT: usize = 16;
+    let faults = [0, 1, 2, 3].map(|host| PlannedFault {
+        trigger: Trigger::At(4 * SECOND),
+        duration: 4 * SECOND,
+        ..overload_shard(Host(host), 60)
+    });
+    let outcomes = run_choices(&[Copies::Four], 4, &faults, |scenario| {
+        scenario.matches = vec![scenario.matches[0]; MATCH_COUNT];
+    });
+    let counts: Vec<_> = outcomes.iter().map(|outcome| outcome.takeover_count).collect();
+    assert!(counts.iter().all(|count| *count <= MATCH_COUNT as u64 / 4), "{counts:?}");
+}
