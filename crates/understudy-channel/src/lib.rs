@@ -28,7 +28,7 @@ pub use step_mode::StepMode;
 
 /// The version of all that an agent and a runtime of different releases must agree on: this channel,
 /// the descriptors of a new process, log records and step outputs. It is part of the compatibility class.
-pub const RUNTIME_INTERFACE_VERSION: u32 = 4;
+pub const RUNTIME_INTERFACE_VERSION: u32 = 5;
 
 /// The number of the `futex_wait` syscall of Linux 6.7, with which the process sleeps.
 pub const SYS_FUTEX_WAIT: i64 = 455;

@@ -45,13 +45,15 @@ pub enum MachineVersion {
     Second,
     /// Sockets, files, mappings and timers follow Linux in cases where `Second` gives another result.
     Third,
-    /// The machine of this release. `docs/runtime.md` lists how it differs from `Third`.
+    /// That of release `2517e9da`, on which threads have time slices.
     Fourth,
+    /// The machine of this release. `docs/runtime.md` lists how it differs from `Fourth`.
+    Fifth,
 }
 
 impl MachineVersion {
     /// The version of new matches.
-    pub const CURRENT: Self = Self::Fourth;
+    pub const CURRENT: Self = Self::Fifth;
 }
 
 /// One nondeterministic fact that enters a match. Recordings store the index of the variant, so new

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 /// The version of the messages between agents. It is part of the compatibility class.
-pub const PEER_PROTOCOL_VERSION: u32 = 5;
+pub const PEER_PROTOCOL_VERSION: u32 = 6;
 
 /// Names the host that a datagram is for. Every agent can decrypt it, so one that is replayed to
 /// another host would otherwise draw an authentic `Body::ReplicaNotFound` for a live replica.

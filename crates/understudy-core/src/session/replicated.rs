@@ -24,7 +24,7 @@ use super::link::MAX_UNCONSUMED_INPUT_COUNT;
 use super::table::PlayerTable;
 use super::{SessionError, StepEffects};
 
-const STATE_FORMAT_VERSION: u8 = 5;
+const STATE_FORMAT_VERSION: u8 = 6;
 
 /// No real offset or count reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 55;
