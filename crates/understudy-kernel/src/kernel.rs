@@ -176,7 +176,7 @@ impl Kernel {
             Event::Input { player, payload } => context.apply_input(player, payload),
             Event::InputEnd { player } => context.apply_input_end(player),
             Event::UpdatesRefused { player, has_input_end } => {
-                self.apply_update_refusal(player, has_input_end)
+                self.apply_update_refusal(guest.get_time(), player, has_input_end)
             }
             Event::Leave { player } => context.apply_leave(player),
             Event::UpdatesAcknowledged { player, byte_count, .. } => {

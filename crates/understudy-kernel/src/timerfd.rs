@@ -94,7 +94,7 @@ impl Kernel {
         }
     }
 
-    /// Returns the earliest expiry of a timer descriptor or a connection attempt.
+    /// Returns the earliest expiry of a timer descriptor or a socket.
     pub fn get_next_timer(&self) -> Option<GuestTime> {
         self.timers.first().map(|&(expiry, _)| expiry)
     }

@@ -148,7 +148,7 @@ pub enum Event<'a> {
     /// Whether a host of the match is short of memory for its unacknowledged updates. While it is, the
     /// default send buffers of TCP players are reduced.
     MemoryPressure(bool),
-    /// A TCP player reads no further update. Writes to it fail from now on, and its inputs still follow.
+    /// A TCP player reads no further update. Its inputs still follow.
     /// A later primary may repeat the event.
     UpdatesRefused {
         /// The receiver.

@@ -83,11 +83,14 @@ impl Kernel {
 
     /// Applies a TCP reset to socket `id`. Its buffered input stays readable.
     pub(super) fn reset_connection(&mut self, id: FileId) {
+        let is_reported = self.remove_pending_reset(id);
         let socket = self.get_socket_mut(id);
         let has_unreported_reset = socket.send_error.take().is_some();
         let was_finished = socket.is_finished();
         socket.peer = Peer::Reset;
-        if !was_finished || has_unreported_reset {
+        if is_reported {
+            (socket.is_read_shut, socket.is_write_shut) = (true, true);
+        } else if !was_finished || has_unreported_reset {
             socket.error =
                 Some(if socket.has_received_end { libc::EPIPE } else { libc::ECONNRESET });
             (socket.is_read_shut, socket.is_write_shut) = (true, true);
@@ -284,6 +287,7 @@ impl Context<'_> {
 
     /// Tells the peer of socket `id`, which is being destroyed.
     pub(super) fn close_connection(&mut self, id: FileId) {
+        self.kernel.remove_pending_reset(id);
         let socket = self.kernel.get_socket(id);
         let has_abortive_close = socket.options.has_abortive_close();
         let is_abortive = !socket.inbox.is_empty() || has_abortive_close;

@@ -57,7 +57,8 @@ impl Context<'_> {
         };
         let socket = self.kernel.get_socket(id);
         let timeout = socket.options.get_linger_timeout();
-        if self.kernel.get_send_queue_length(socket) == 0 || self.check_timeout(timeout) {
+        let is_over = self.kernel.get_send_queue_length(socket) == 0 || socket.has_reported_reset();
+        if is_over || self.check_timeout(timeout) {
             return if is_repeated { Ok(0) } else { self.handle_close(descriptor) };
         }
         if !is_repeated {

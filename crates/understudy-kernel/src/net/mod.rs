@@ -15,6 +15,7 @@ mod message;
 mod netlink;
 mod options;
 mod outbound;
+mod pending_reset;
 pub(crate) mod player_address;
 mod player_datagrams;
 mod players;

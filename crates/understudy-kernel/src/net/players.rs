@@ -10,6 +10,7 @@ use understudy_protocol::output::Output;
 use understudy_protocol::player::source::decode_logged_identity;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{Port, Transport};
+use understudy_protocol::time::GuestTime;
 
 use super::Network;
 use super::address::Address;
@@ -309,10 +310,17 @@ impl Kernel {
         self.network.send_budget.has_memory_pressure = has_pressure;
     }
 
-    /// Closes the direction to `player`. As after a reset on Linux, the first write fails with `EPIPE` if
-    /// the player has ended its stream, and with `ECONNRESET` otherwise.
-    pub(crate) fn apply_update_refusal(&mut self, player: PlayerIndex, has_input_end: bool) {
+    /// Notes that the client of `player` has reset its connection. Before machine version 5, that fails only writes.
+    pub(crate) fn apply_update_refusal(
+        &mut self,
+        now: GuestTime,
+        player: PlayerIndex,
+        has_input_end: bool,
+    ) {
         let Some(id) = self.get_connection(player) else { return };
+        if self.machine_version >= MachineVersion::Fifth {
+            return self.add_pending_reset(id, now, has_input_end);
+        }
         self.record_undelivered_bytes(id);
         self.network.acknowledge_bytes(player, u64::MAX);
         let socket = self.get_socket_mut(id);
@@ -324,7 +332,9 @@ impl Kernel {
     }
 
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
-        let Some(id) = self.get_connection(player) else {
+        // After a refusal, the proxy acknowledges the updates that it discards.
+        let connection = self.get_connection(player);
+        let Some(id) = connection.filter(|&id| self.get_socket(id).pending_reset.is_none()) else {
             return self.network.send_budget.acknowledge_bytes(player, byte_count);
         };
         self.release_send_space(id, |kernel| {
@@ -357,6 +367,8 @@ impl Context<'_> {
             if payload.is_empty() {
                 // An empty segment has nothing to read, so it is consumed with its predecessors.
                 self.kernel.consume_stream(id, 0);
+            } else if self.kernel.get_socket(id).pending_reset.is_some() {
+                self.kernel.record_upload_progress(id, self.guest.get_time());
             }
         } else {
             self.kernel.deliver_input(player, input_index, payload, true);

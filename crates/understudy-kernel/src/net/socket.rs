@@ -15,6 +15,7 @@ use super::inbox::Inbox;
 use super::input_backlog::InputBacklog;
 use super::input_memory::RemoteSender;
 use super::options::Options;
+use super::pending_reset::PendingReset;
 use crate::context::Context;
 use crate::credentials::Credentials;
 use crate::failure::*;
@@ -76,9 +77,10 @@ pub(crate) struct Socket {
     pub(super) has_discarded_input: bool,
     /// The value of `SO_ERROR`.
     pub(super) error: Option<i32>,
-    /// The error of the next write to a player that refuses updates. It is not in `error`, where it would
-    /// fail a read before the rest of the inputs has arrived.
+    /// Before machine version 5, the error of the next write to a player that refuses updates.
     pub(super) send_error: Option<i32>,
+    /// From machine version 5, present between the refusal of updates and the leave of a player.
+    pub(super) pending_reset: Option<PendingReset>,
     pub(super) is_read_shut: bool,
     pub(super) is_write_shut: bool,
     /// Whether a TCP peer has shut down its sending direction.
@@ -117,6 +119,7 @@ impl Socket {
             has_discarded_input: false,
             error: None,
             send_error: None,
+            pending_reset: None,
             is_read_shut: false,
             is_write_shut: false,
             has_received_end: false,
@@ -161,7 +164,17 @@ impl Socket {
 
     /// Returns whether a TCP connection has ended in both directions.
     pub(super) fn is_finished(&self) -> bool {
-        self.peer == Peer::Reset || self.has_received_end && self.is_write_shut
+        self.peer == Peer::Reset
+            || self.has_received_end && self.is_write_shut
+            || self.has_reported_reset()
+    }
+
+    pub(super) fn has_closed_input(&self) -> bool {
+        self.is_read_shut || self.has_reported_reset()
+    }
+
+    pub(super) fn has_closed_output(&self) -> bool {
+        self.is_write_shut || self.has_reported_reset()
     }
 
     /// Fails with the pending error, which it clears.
@@ -239,8 +252,9 @@ impl Kernel {
     }
 
     pub(crate) fn expire_socket_timer(&mut self, id: FileId) {
-        match self.get_socket(id).kind {
-            Kind::Datagram => self.refill_inbox(id),
+        match self.get_socket(id) {
+            Socket { kind: Kind::Datagram, .. } => self.refill_inbox(id),
+            Socket { pending_reset: Some(_), .. } => self.report_pending_reset(id),
             _ => self.expire_connection_attempt(id),
         }
     }
@@ -250,10 +264,11 @@ impl Kernel {
             return select_events(!queue.is_empty() || socket.is_read_shut, READABLE);
         }
         let is_unconnected = socket.kind != Kind::Datagram && socket.peer == Peer::None;
-        select_events(self.has_enough_input(socket) || socket.is_read_shut, READABLE)
-            | select_events(socket.is_read_shut, READ_HANGUP)
-            | select_events(socket.is_write_shut || self.is_socket_writable(socket), WRITABLE)
-            | select_events(socket.is_read_shut && socket.is_write_shut || is_unconnected, HANGUP)
+        let (is_read_shut, is_write_shut) = (socket.has_closed_input(), socket.has_closed_output());
+        select_events(self.has_enough_input(socket) || is_read_shut, READABLE)
+            | select_events(is_read_shut, READ_HANGUP)
+            | select_events(is_write_shut || self.is_socket_writable(socket), WRITABLE)
+            | select_events(is_read_shut && is_write_shut || is_unconnected, HANGUP)
             | select_events(socket.error.is_some(), ERROR)
     }
 }

@@ -189,6 +189,9 @@ impl Context<'_> {
             let socket = self.kernel.get_socket_mut(id);
             socket.inbox.bytes.free_removed_chunks(self.guest);
             if let Peer::Player(player) = socket.peer {
+                if socket.pending_reset.is_some() {
+                    self.kernel.record_upload_progress(id, self.guest.get_time());
+                }
                 self.kernel.network.awaited_inputs.remove_player(player);
                 self.kernel.record_epoll_interest(id);
             }
@@ -207,7 +210,7 @@ impl Context<'_> {
             // On Linux, a short read of a Unix stream consumes the pending error.
             socket.error = None;
         }
-        if is_complete || socket.has_received_end || total_count > 0 && socket.is_read_shut {
+        if is_complete || socket.has_received_end || total_count > 0 && socket.has_closed_input() {
             return Ok(total_count);
         }
         socket.take_error()?;
@@ -230,7 +233,7 @@ impl Context<'_> {
         } else {
             check_condition(socket.peer != Peer::None, ENOTCONN)
         };
-        let result = result.and(check_condition(!socket.is_write_shut, EPIPE));
+        let result = result.and(check_condition(!socket.has_closed_output(), EPIPE));
         if result == Err(EPIPE) && flags & libc::MSG_NOSIGNAL == 0 {
             self.raise_signal(libc::SIGPIPE);
         }
@@ -245,7 +248,7 @@ impl Context<'_> {
     ) -> SyscallResult {
         let total_length = source.get_length();
         let mut sent_count = self.progress.transferred_count;
-        if sent_count > 0 && self.kernel.get_socket(id).is_write_shut {
+        if sent_count > 0 && self.kernel.get_socket(id).has_closed_output() {
             return Ok(sent_count);
         }
         self.check_sendable(id, flags)?;
@@ -262,6 +265,7 @@ impl Context<'_> {
             .saturating_sub(self.kernel.count_unsent_bytes(socket))
             .min(self.kernel.get_gateway_allowance(socket));
         let (peer, count) = (socket.peer, source.get_length().min(free_length));
+        let has_pending_reset = socket.pending_reset.is_some();
         let copied_count = self.drain_source(&mut source, count, |context, payload| {
             match peer {
                 Peer::Local(peer) if context.kernel.is_reset_by_input(peer) => {
@@ -277,6 +281,10 @@ impl Context<'_> {
                         false => queue.push_bytes(payload),
                     }
                     context.kernel.notify_watchers(peer, READABLE);
+                }
+                Peer::Player(player) if has_pending_reset => {
+                    context.kernel.network.count_sent_bytes(player, payload.len());
+                    context.kernel.schedule_reset_report(id, context.guest.get_time());
                 }
                 Peer::Player(player) => {
                     context.kernel.network.count_sent_bytes(player, payload.len());

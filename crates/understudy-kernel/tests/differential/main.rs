@@ -7,6 +7,7 @@
 #[path = "../support/mod.rs"]
 #[macro_use]
 mod support;
+mod departures;
 mod descriptors;
 mod files;
 mod ports;
@@ -213,4 +214,12 @@ fn matches_linux_on_unix_sockets() {
         sockets::create_unix_socket,
         sockets::address_unix_socket,
     ));
+}
+
+#[test]
+fn matches_linux_on_departing_players() {
+    let script = r#"ip link set lo up && exec "$@""#;
+    if enter_wrapper(&["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]) {
+        departures::compare_departures();
+    }
 }

@@ -14,7 +14,7 @@ fn normalize_address(address: Option<SocketAddr>) -> Option<SocketAddr> {
     address.map(|address| SocketAddr::new(address.ip(), address.port().min(FIRST_EPHEMERAL_PORT)))
 }
 
-fn get_option(system: &mut dyn System, descriptor: i64, level: i32, name: i32) -> (i64, i32) {
+pub fn get_option(system: &mut dyn System, descriptor: i64, level: i32, name: i32) -> (i64, i32) {
     let (mut value, mut length) = (0, 4);
     (
         run_syscall!(
