@@ -19,9 +19,13 @@ pub(crate) const EVICTION_SILENCE: Duration = Duration::from_secs(2);
 /// the wait of a leave for unread inputs. A freeze does not count.
 pub(crate) const CLOSING_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// The send buffer of a session that reads ahead. A client that has closed leaves at most its send buffer and
-/// the receive buffer of the proxy before its FIN, which Linux limits to 4 and 6 MiB by default.
+/// The send buffer of a session that reads ahead. A client that has closed usually leaves less in its send buffer
+/// and in the receive buffer of the proxy, before its FIN.
 const READ_AHEAD_BYTES: u64 = 11 << 20;
+
+/// A client that still sends refills both socket buffers. So each search for a waiting client reads
+/// `READ_AHEAD_BYTES` beyond what the session holds, up to this.
+const MAX_READ_AHEAD_BYTES: u64 = 3 * READ_AHEAD_BYTES;
 
 /// How long a session keeps that send buffer, and the part of it in which a client waits for the FIN.
 const READ_AHEAD_DURATION: Duration = Duration::from_secs(10);
@@ -43,7 +47,10 @@ pub(crate) struct Admission {
     /// The acknowledged input count of a blocked upload, and the time since which it has had that value.
     upload_progress: Option<(u64, HostTime)>,
     read_ahead_start: Option<HostTime>,
+    /// Whether the latest read-ahead was for a waiting client.
+    is_read_ahead_requested: bool,
     read_ahead_guard: Option<StateGuard>,
+    datagram_guard: Option<StateGuard>,
     half_closed_guard: Option<StateGuard>,
     closing_start: Option<HostTime>,
     closing_guard: Option<StateGuard>,
@@ -56,7 +63,9 @@ impl Admission {
             offer_flag: None,
             upload_progress: None,
             read_ahead_start: None,
+            is_read_ahead_requested: false,
             read_ahead_guard: None,
+            datagram_guard: None,
             half_closed_guard: None,
             closing_start: None,
             closing_guard: None,
@@ -79,13 +88,20 @@ impl Admission {
         let is_accepted = flag.load(Ordering::Relaxed);
         match self.find_offer(now, peer, connection) {
             Some(Offer::Eviction) if is_accepted => connection.close(now),
-            Some(Offer::ReadAhead) if is_accepted || self.is_upload_stalled(now, connection) => {
-                self.read_ahead_start = Some(now);
+            Some(Offer::ReadAhead)
+                if is_accepted
+                    || self.read_ahead_start.is_none()
+                        && self.is_upload_stalled(now, connection) =>
+            {
+                (self.read_ahead_start, self.is_read_ahead_requested) = (Some(now), is_accepted);
                 let guard = (self.read_ahead_guard.take())
                     .unwrap_or_else(|| self.permit.enter_state(SessionState::ReadingAhead));
                 if self.permit.count_sessions(SessionState::ReadingAhead) <= MAX_READ_AHEAD_COUNT {
                     self.read_ahead_guard = Some(guard);
-                    connection.set_send_buffer_size(READ_AHEAD_BYTES);
+                    let held_bytes =
+                        if is_accepted { connection.count_buffered_bytes() } else { 0 };
+                    let byte_count = (held_bytes + READ_AHEAD_BYTES).min(MAX_READ_AHEAD_BYTES);
+                    connection.set_send_buffer_size(byte_count);
                 }
             }
             _ => {}
@@ -105,7 +121,7 @@ impl Admission {
             }
             Peer::Tcp(peer)
                 if peer.is_upload_blocked(connection)
-                    && self.read_ahead_start.is_none()
+                    && (self.read_ahead_start.is_none() || !self.is_read_ahead_requested)
                     && !connection.is_half_closed() =>
             {
                 Some(Offer::ReadAhead)
@@ -126,6 +142,11 @@ impl Admission {
         let update_guard = |guard: &mut Option<StateGuard>, state, is_in_state: bool| {
             *guard = is_in_state.then(|| guard.take().unwrap_or_else(|| permit.enter_state(state)));
         };
+        update_guard(
+            &mut self.datagram_guard,
+            SessionState::Datagram,
+            matches!(peer, Peer::Udp(_)),
+        );
         let is_half_closed = connection.is_half_closed();
         update_guard(&mut self.half_closed_guard, SessionState::HalfClosed, is_half_closed);
         let has_freed_capacity = is_half_closed

@@ -19,9 +19,22 @@ pub(crate) const SEGMENT_BYTES: usize = 16 << 10;
 /// No further update is taken from the session while this many bytes wait for the local socket.
 const MAX_PENDING_BYTES: usize = 64 << 10;
 
-/// How long a client may send to a session that has ended, while it reads none of its last updates. It may
-/// wait for an error from a write, which Linux would give at once.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a client may send to a session that has ended, while its send queue does not move. It may wait for an
+/// error from a write, which Linux would give at once. But it may also read slowly: a receiver reopens its window
+/// only once it has freed a large part of its buffer.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// The same for a client that has sent `BULK_DISCARD_BYTES` in that time, and so is probably in a loop of writes.
+const BULK_DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+const BULK_DISCARD_BYTES: usize = 1 << 20;
+
+/// A send queue that has not moved since the end of its session, or since its latest progress.
+struct DrainStall {
+    /// The bytes that the client lacks.
+    unsent_byte_count: usize,
+    started_at: HostTime,
+    discarded_byte_count: usize,
+}
 
 fn has_pending_upload(connection: &Connection) -> bool {
     connection.accepts_inputs() || connection.has_unflushed_inputs()
@@ -34,6 +47,8 @@ pub(crate) struct TcpPeer {
     is_writable: bool,
     /// Whether the client has shut down its direction.
     is_read_closed: bool,
+    /// Whether it has done so with a FIN, as an event before any error has shown.
+    has_fin: bool,
     pending_bytes: Vec<u8>,
     has_joined: bool,
     has_update_end: bool,
@@ -42,11 +57,9 @@ pub(crate) struct TcpPeer {
     error: Option<io::Error>,
     /// Whether all inputs are read from a socket that has failed without a FIN.
     is_upload_aborted: bool,
-    has_discarded_inputs: bool,
     /// Whether the socket has reported an error that no read or write may have returned.
     has_error: bool,
-    /// The bytes that the client of an ended session lacks, and the time at which that number changed.
-    drain_progress: Option<(usize, HostTime)>,
+    drain_stall: Option<DrainStall>,
 }
 
 impl TcpPeer {
@@ -56,20 +69,21 @@ impl TcpPeer {
             is_readable: false,
             is_writable: true,
             is_read_closed: false,
+            has_fin: false,
             pending_bytes: Vec::new(),
             has_joined: false,
             has_update_end: false,
             is_shut_down: false,
             error: None,
             is_upload_aborted: false,
-            has_discarded_inputs: false,
             has_error: false,
-            drain_progress: None,
+            drain_stall: None,
         }
     }
 
     pub(crate) fn note_readiness(&mut self, event: &mio::event::Event) {
         self.has_error |= event.is_error();
+        self.has_fin |= event.is_read_closed() && !event.is_write_closed() && !event.is_error();
         self.is_read_closed |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable() || event.is_error();
@@ -125,12 +139,6 @@ impl TcpPeer {
         error.map_or(Ok(()), Err)
     }
 
-    /// Returns whether the client has lacked `byte_count` bytes for `DISCARD_TIMEOUT`.
-    fn is_drain_stalled(&mut self, now: HostTime, byte_count: usize) -> bool {
-        self.drain_progress.take_if(|(previous_count, _)| *previous_count != byte_count);
-        now - self.drain_progress.get_or_insert((byte_count, now)).1 >= DISCARD_TIMEOUT
-    }
-
     /// Discards inputs after the end of the session. Returns whether the client has acknowledged every
     /// update. An input at a closed socket draws a reset, which would discard the others.
     fn drain_send_queue(
@@ -141,17 +149,27 @@ impl TcpPeer {
     ) -> io::Result<bool> {
         // The rest waits for the next call, so that a fast client does not starve the others.
         const MAX_READ_COUNT: usize = 64;
+        let mut read_count = 0;
         for _ in 0..MAX_READ_COUNT {
             match self.stream.read(buffer) {
                 Ok(0) => break,
-                Ok(_) => self.has_discarded_inputs = true,
+                Ok(length) => read_count += length,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             }
         }
         let byte_count = count_unacknowledged_bytes(&self.stream)?;
-        let is_stalled = self.is_drain_stalled(now, byte_count + self.pending_bytes.len());
-        if is_stalled && std::mem::take(&mut self.has_discarded_inputs) {
+        let unsent_byte_count = byte_count + self.pending_bytes.len();
+        self.drain_stall.take_if(|stall| stall.unsent_byte_count != unsent_byte_count);
+        let stall = DrainStall { unsent_byte_count, started_at: now, discarded_byte_count: 0 };
+        let stall = self.drain_stall.get_or_insert(stall);
+        stall.discarded_byte_count += read_count;
+        let timeout = match stall.discarded_byte_count {
+            0 => Duration::MAX,
+            1..BULK_DISCARD_BYTES => DISCARD_TIMEOUT,
+            _ => BULK_DISCARD_TIMEOUT,
+        };
+        if now - stall.started_at >= timeout {
             SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))?;
             return Err(io::Error::other("the client sends after the end, and reads nothing"));
         }
@@ -162,8 +180,8 @@ impl TcpPeer {
     fn forward_inputs(&mut self, connection: &mut Connection, buffer: &mut [u8; SEGMENT_BYTES]) {
         while self.is_upload_blocked(connection) && connection.has_send_capacity(SEGMENT_BYTES) {
             // After a reset that a write has reported, a read gives 0 too. Only `EPIPE` follows a FIN.
-            let is_reset =
-                self.error.as_ref().is_some_and(|it| it.kind() != io::ErrorKind::BrokenPipe);
+            let is_reset = !self.has_fin
+                && self.error.as_ref().is_some_and(|it| it.kind() != io::ErrorKind::BrokenPipe);
             let result = match self.stream.read(buffer) {
                 Ok(0) if !is_reset => connection.finish_input(),
                 // A short read does not show an empty socket, since Linux ends a read at an urgent byte.
@@ -209,7 +227,10 @@ impl TcpPeer {
         }
         if self.has_update_end && !std::mem::replace(&mut self.is_shut_down, true) {
             SockRef::from(&self.stream).set_linger(None)?;
-            self.stream.shutdown(Shutdown::Write)?;
+            // After a reset this gives `ENOTCONN`. Only the error of the socket tells whether a FIN came first.
+            if let Err(error) = self.stream.shutdown(Shutdown::Write) {
+                return Err(self.stream.take_error()?.unwrap_or(error));
+            }
         }
         Ok(true)
     }
@@ -288,6 +309,33 @@ mod tests {
         assert!(results.by_ref().take(10).all(|result| result == Some(false)));
         client.write_all(b"!").unwrap();
         assert_eq!(results.find(|&result| result != Some(false)), Some(None));
+    }
+
+    #[test]
+    fn a_send_queue_that_hides_slow_reads_outlasts_heartbeats_but_no_bulk_upload() {
+        for (input_length, is_reset) in [(1, false), (SEGMENT_BYTES, true)] {
+            let (mut client, mut peer, mut connection) = connect_peer();
+            end_with_full_send_queue(&mut peer, &mut connection);
+            let mut results = (0..600).map(|seconds| {
+                client.write_all(&vec![0; input_length]).unwrap();
+                let now = NOW + Duration::from_secs(seconds);
+                peer.forward_data(now, &mut connection, &mut [0; SEGMENT_BYTES])
+            });
+            assert_eq!(results.any(|it| it.is_err()), is_reset, "input_length = {input_length}");
+        }
+    }
+
+    #[test]
+    fn a_failed_shutdown_does_not_hide_the_fin_of_a_whole_upload() {
+        let (mut client, mut peer, mut connection) = connect_peer();
+        client.write_all(b"upload").unwrap();
+        drop(client);
+        // The update draws a reset, after which the socket has no peer.
+        peer.stream.write_all(b"update").unwrap();
+        while peer.stream.peer_addr().is_ok() {}
+        peer.has_update_end = true;
+        peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        assert!(peer.has_failed() && !connection.accepts_inputs(), "the upload has no end");
     }
 
     #[test]

@@ -19,7 +19,7 @@ struct PlayerSessions {
     /// when another is added.
     offers: Mutex<[Vec<Weak<AtomicBool>>; 2]>,
     /// The sessions in each [`SessionState`].
-    counters: [Arc<()>; 3],
+    counters: [Arc<()>; 4],
 }
 
 /// What a session can do for a client that waits at the session limit.
@@ -38,6 +38,8 @@ pub(crate) enum SessionState {
     /// The primary counts it against the limit of half-closed sessions.
     HalfClosed,
     ReadingAhead,
+    /// Its client uses UDP, so it may have exited without a sign.
+    Datagram,
 }
 
 /// Counts a session as in a [`SessionState`] until it is dropped.
@@ -170,6 +172,11 @@ impl SharedToken {
     /// Returns whether a session, of any listener, is about to make room for one on `port`.
     pub(crate) fn has_closing_session(&self, port: Port) -> bool {
         self.has_permit(port, |permit| permit.count_sessions(SessionState::Closing) > 0)
+    }
+
+    /// Returns whether a UDP session, of any listener, counts against the limit of `port`.
+    pub(crate) fn has_udp_session(&self, port: Port) -> bool {
+        self.has_permit(port, |permit| permit.count_sessions(SessionState::Datagram) > 0)
     }
 
     /// Asks sessions of any listener to make room on `port`, and returns whether one may. A silent UDP

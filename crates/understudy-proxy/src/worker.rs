@@ -30,6 +30,7 @@ use understudy_protocol::time::HostTime;
 
 use self::listeners::SharedPort;
 pub(crate) use self::listeners::{Command, CommandSender};
+use crate::admission::EVICTION_SILENCE;
 use crate::catch_up::PACING_INTERVAL;
 use crate::listener::{Listener, ListenerSocket};
 use crate::metrics::Metrics;
@@ -58,6 +59,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// The time in which the worker of any listener notices a close that preceded a connection.
 const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(100);
+
+/// The same for the exit of a UDP client. Each session is driven at least once a second.
+const SILENCE_DETECTION_DELAY: Duration = EVICTION_SILENCE.saturating_add(Duration::from_secs(1));
 
 /// The time between two checks of the send queue of an ended session. No event reports its progress.
 const SEND_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -435,7 +439,8 @@ impl Worker {
             && now - accepted_at < MAX_ACCEPT_DELAY
             && (has_closing_session
                 || now - accepted_at < CLOSE_DETECTION_DELAY
-                || token.request_eviction(port))
+                || token.request_eviction(port)
+                || now - accepted_at < SILENCE_DETECTION_DELAY && token.has_udp_session(port))
         {
             listener.arrival_times.resize(count_queued_connections(tcp_listener).unwrap_or(0), now);
             listener.waiting_client = Some((stream, source, accepted_at));

@@ -54,7 +54,7 @@ pub struct Connection {
     source_id: Option<SourceId>,
     join_timeout: Duration,
     join_deadline: HostTime,
-    /// The limit up to which an outage of the arbiter postpones `join_deadline`.
+    /// The limit up to which an outage of the arbiter or a relayed upload postpones `join_deadline`.
     latest_join_deadline: HostTime,
     silence_timeout: Duration,
     /// The latest time that the caller has passed.
@@ -186,6 +186,10 @@ impl Connection {
             Frame::End => {
                 self.is_input_finished = true;
                 self.announce_half_close();
+                // The client of a relay may have closed, and then cannot learn that its upload is lost.
+                if self.has_relayed_upload() {
+                    self.join_deadline = self.join_deadline.max(self.latest_join_deadline);
+                }
             }
             Frame::Message(payload) if !self.has_send_capacity(payload.len()) => {
                 return Err(SendError::BufferFull);
@@ -204,12 +208,16 @@ impl Connection {
 
     /// Returns whether the send buffer has room for a payload of `byte_count` bytes.
     pub fn has_send_capacity(&self, byte_count: usize) -> bool {
+        self.count_buffered_bytes() + (byte_count as u64) < self.send_buffer_bytes
+    }
+
+    /// Returns the bytes that count against the size of the send buffer.
+    pub fn count_buffered_bytes(&self) -> u64 {
         let start_offset = match self.is_flushing {
             true => self.inputs.get_received_offset(),
             false => self.input_buffer.get_start_offset(),
         };
-        let buffered_bytes = self.input_buffer.get_end_offset() - start_offset;
-        buffered_bytes + (byte_count as u64) < self.send_buffer_bytes
+        self.input_buffer.get_end_offset() - start_offset
     }
 
     /// Sets the size of the send buffer, which is at first one window. Inputs beyond the window wait in it.

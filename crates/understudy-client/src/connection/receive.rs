@@ -43,18 +43,22 @@ impl Connection {
         }
     }
 
+    fn restart_join_timeout(&mut self) {
+        let deadline = (self.now + self.join_timeout).min(self.latest_join_deadline);
+        self.join_deadline = self.join_deadline.max(deadline);
+    }
+
     fn handle_locate_answer(&mut self, source: SocketAddr, answer: LocateAnswer) {
         let reason = match answer {
             LocateAnswer::Route(route) => {
+                // The match exists, so it is frozen or the path is overloaded.
+                if self.has_relayed_upload() {
+                    self.restart_join_timeout();
+                }
                 self.offer_route(self.now, route);
                 return self.discovery.record_locate_reply(self.now, source);
             }
-            LocateAnswer::ArbiterUnavailable => {
-                self.join_deadline = self
-                    .join_deadline
-                    .max((self.now + self.join_timeout).min(self.latest_join_deadline));
-                return;
-            }
+            LocateAnswer::ArbiterUnavailable => return self.restart_join_timeout(),
             // Only a close packet follows the last update of a session.
             LocateAnswer::Ended(status) if self.is_connected => {
                 return self.end_session(DisconnectReason::MatchEndedIncomplete(status));

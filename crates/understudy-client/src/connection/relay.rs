@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_protocol::player::source::SourceId;
+use understudy_protocol::program::Transport;
 use understudy_protocol::time::HostTime;
 
 use super::{Connection, TimingSample};
@@ -33,6 +34,11 @@ impl Connection {
     /// [`understudy_protocol::player::bundle::split_datagram`].
     pub fn enable_relay_mode(&mut self) {
         self.relay.get_or_insert_default();
+    }
+
+    /// Returns whether this is a TCP session of a relay whose client has sent bytes.
+    pub(super) fn has_relayed_upload(&self) -> bool {
+        self.relay.is_some() && self.port.transport == Transport::Tcp && self.input_count > 0
     }
 
     /// Makes a UDP session replace the one of its player id that has `source_id`, and take its address in the match.

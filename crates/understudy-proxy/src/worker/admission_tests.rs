@@ -13,7 +13,8 @@ use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketTyp
 use understudy_protocol::player::stream::{Frame, STREAM_WINDOW_BYTES, StreamBuffer};
 
 use super::*;
-use crate::admission::{CLOSING_TIMEOUT, EVICTION_SILENCE};
+use crate::admission::{Admission, CLOSING_TIMEOUT};
+use crate::peer::UdpPeer;
 use crate::tokens::Offer;
 use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
 use crate::{Forwarding, SharedToken};
@@ -297,6 +298,45 @@ fn a_client_that_sends_without_end_is_read_ahead_up_to_a_bound_and_keeps_its_ses
     assert!((1 << 20..64 << 20).contains(&byte_count), "byte_count = {byte_count}");
     assert!(fixture.worker.listeners[0].waiting_client.is_none() && !fixture.has_capacity());
     assert!(fixture.get_session().connection.accepts_inputs());
+}
+
+#[test]
+fn a_client_that_exits_in_a_blocked_write_makes_room() {
+    let (mut fixture, mut client) = Fixture::connect_client(1);
+    fixture.stall_upload(&mut client);
+    client.set_nonblocking(true).unwrap();
+    // The read-ahead of the stalled upload is used up, and both socket buffers are full again.
+    fixture.run_for(Duration::from_secs(2));
+    let write_bytes = || while (&client).write(&[0; 1 << 16]).is_ok() {};
+    fixture.wait_until(|it| {
+        write_bytes();
+        !it.get_session().connection.has_send_capacity(SEGMENT_BYTES)
+    });
+    assert!(fixture.get_session().connection.count_buffered_bytes() > 10 << 20);
+    write_bytes();
+    drop(client);
+    let _waiting_client = fixture.connect_waiting_client();
+    fixture.run_for(2 * CLOSE_DETECTION_DELAY);
+    fixture.wait_until(|it| it.count_sessions() == 2);
+    fixture.wait_until(|it| it.get_session().connection.is_half_closed());
+}
+
+#[test]
+fn a_tcp_client_waits_until_a_udp_client_can_count_as_silent() {
+    let (mut fixture, _client) = Fixture::connect_client(2);
+    let (token, permit) = fixture.worker.listeners[0].forwarding.token.reserve_session(UDP_PORT);
+    let (mut admission, peer) = (Admission::new(permit), Peer::Udp(UdpPeer::new(fixture.now)));
+    let mut connection =
+        Connection::new(fixture.now, token, &ConnectOptions::default(), [1; 16]).unwrap();
+    let _waiting_client = fixture.connect_waiting_client();
+    while connection.accepts_inputs() {
+        assert_eq!(fixture.count_sessions(), 1, "the client joins without room");
+        admission.fulfill_offer(fixture.now, &peer, &mut connection);
+        admission.publish_state(fixture.now, &peer, &connection);
+        fixture.run_for(ITERATION_INTERVAL);
+    }
+    drop(admission);
+    fixture.wait_until(|it| it.count_sessions() == 2);
 }
 
 #[test]

@@ -318,6 +318,30 @@ fn a_client_times_out_if_no_agent_answers() {
 }
 
 #[test]
+fn the_join_of_a_relayed_upload_outlasts_a_freeze() {
+    for (has_route, is_finished) in [(true, false), (false, true), (false, false)] {
+        let mut world = World::new(8, Conditions::PERFECT, Behavior::TICKING);
+        world.connect_players(TCP_PORT, 1);
+        world.crash_primary();
+        world.locate_answer.take_if(|_| !has_route);
+        world.add_player(TCP_PORT);
+        let player = &mut world.players[1];
+        player.connection.enable_relay_mode();
+        player.send_input(Some(b"upload".to_vec())).unwrap();
+        if is_finished {
+            player.send_input(None).unwrap();
+        }
+        world.run_for(Duration::from_secs(10 * 60));
+        let expected = (!has_route && !is_finished).then_some(DisconnectReason::JoinTimeout);
+        assert_eq!(world.players[1].disconnect_reason, expected);
+        if expected.is_none() {
+            world.take_over();
+            world.run_until(Duration::from_secs(60), |it| it.players[1].are_inputs_acknowledged());
+        }
+    }
+}
+
+#[test]
 fn a_join_waits_for_the_arbiter_as_long_as_a_session_would() {
     let mut world = World::new(7, Conditions::PERFECT, Behavior::TICKING);
     world.crash_primary();
