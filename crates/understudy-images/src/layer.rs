@@ -290,7 +290,7 @@ fn read_metadata(entry: &mut tar::Entry<'_, impl Read>, kind: FileKind) -> Resul
     ensure!(!is_sparse, "sparse files in the PAX format are not supported");
     let (size, permissions) = match &kind {
         FileKind::Regular => (entry.size(), entry.header().mode()?),
-        FileKind::Directory => (0, entry.header().mode()?),
+        FileKind::Directory | FileKind::Fifo => (0, entry.header().mode()?),
         FileKind::Symlink(target) => (target.len() as u64, 0o777),
     };
     // Some tools leave these fields blank.

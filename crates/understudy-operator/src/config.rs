@@ -314,6 +314,12 @@ pub(crate) fn get_advertised_address(
     }
 }
 
+/// Returns whether a shell or systemd would expand `path`. Taken literally, it would hide or show nothing.
+fn has_shell_syntax(path: &Path) -> bool {
+    let text = path.to_string_lossy();
+    text.starts_with(['~', '%']) || text.contains(['$', '*', '?', '[', '{'])
+}
+
 /// Makes `paths`, which are relative to the directory of the file `config_path`, absolute.
 pub(crate) fn resolve_paths(
     config_path: &Path,
@@ -327,7 +333,15 @@ pub(crate) fn resolve_paths(
             let reason = "a path is \"\"; expected a file or a directory, such as \".\"";
             return Err(SetupError::reject_file(config_path, reason));
         }
-        *path = directory.join(&*path);
+        let absolute_path = directory.join(&*path);
+        if has_shell_syntax(path) && absolute_path.symlink_metadata().is_err() {
+            let reason = format!(
+                "the path {path:?} does not exist, and `~`, variables and wildcards are not expanded; \
+                 expected a literal path"
+            );
+            return Err(SetupError::reject_file(config_path, reason));
+        }
+        *path = absolute_path;
     }
     Ok(())
 }
@@ -358,4 +372,34 @@ pub(crate) fn validate_arbiter(arbiter: &ArbiterConfig) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_that_only_a_shell_would_find_is_rejected() {
+        let directory = tempfile::tempdir().unwrap();
+        let config_path = directory.path().join("agent.toml");
+        let load_setting = |key: &str, path: &str| {
+            let text = format!(
+                "name = 'a'\nrack = 'a'\nadvertised_ip = '10.0.0.1'\nstate_directory = 'state'\n\
+                 credentials_directory = 'keys'\n{key} = ['{path}']\n\
+                 [arbiter]\nbackend = 'builtin'\nsocket_path = 'socket'\n"
+            );
+            std::fs::write(&config_path, text).unwrap();
+            AgentConfig::load_file(&config_path)
+        };
+        for key in ["hidden_paths", "system_paths"] {
+            for path in ["~/secret", "~", "~user/a", "$HOME/a", "/srv/*.key", "/{a,b}", "%h/a"] {
+                let message = load_setting(key, path).unwrap_err().to_string();
+                assert!(message.contains(path) && message.contains("not expanded"), "{message}");
+            }
+            load_setting(key, "/srv/absent~").unwrap();
+        }
+        std::fs::create_dir(directory.path().join("~")).unwrap();
+        let config = load_setting("hidden_paths", "~").unwrap();
+        assert_eq!(config.hidden_paths, [directory.path().join("~")]);
+    }
 }

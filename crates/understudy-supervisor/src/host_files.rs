@@ -63,8 +63,19 @@ impl HostFiles {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let additions = visibility.list_system_additions(&system.scan.details.private_paths);
+        let mut additions = visibility.list_system_additions(&system.scan.details.private_paths);
         check_system_additions(&additions, &visibility, progress)?;
+        for path in visibility.list_declared_system_directories() {
+            let is_beside = |addition: &&PathBuf| !addition.starts_with(path);
+            let extended = additions.iter().filter(is_beside).chain([path]).cloned().collect();
+            match check_system_additions(&extended, &visibility, progress) {
+                Ok(()) => additions = extended,
+                Err(_) => tracing::warn!(
+                    ?path,
+                    "a declared system directory is too large to copy, and stays in the system tree"
+                ),
+            }
+        }
         let (tree, store) = (system.get_tree().clone(), system.store.clone());
         Ok(Self {
             plan: visibility.plan_declared_paths(&additions),

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -45,8 +45,32 @@ pub(crate) fn get_reopening_path(handle: &File) -> String {
 /// Opens `path` with `O_PATH`. No symbolic link is followed, so the name that the policy has checked
 /// is the real one, even if the directories change meanwhile.
 pub(crate) fn open_handle(path: &Path) -> io::Result<File> {
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?.into())
+    open_path(path, OFlags::PATH | OFlags::NOFOLLOW)
+}
+
+/// Like [`open_handle`], for reading. Another type of file may have replaced the regular one, and gives `ENOENT`.
+pub(crate) fn open_regular_file(path: &Path) -> io::Result<File> {
+    let file = open_path(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY)?;
+    if file.metadata()?.is_file() { Ok(file) } else { Err(Errno::NOENT.into()) }
+}
+
+/// Opens an absolute `path` of any length.
+fn open_path(path: &Path, flags: OFlags) -> io::Result<File> {
+    let is_short = |path: &&Path| path.as_os_str().len() < libc::PATH_MAX as usize;
+    let (mut directory, mut rest) = (None::<File>, path);
+    loop {
+        let prefix = rest.ancestors().find(is_short).ok_or(Errno::NAMETOOLONG)?;
+        rest = rest.strip_prefix(prefix).expect("an ancestor is a prefix");
+        let is_last = rest.as_os_str().is_empty();
+        let flags = OFlags::CLOEXEC | if is_last { flags } else { OFlags::PATH };
+        let parent = directory.as_ref().map_or(CWD, File::as_fd);
+        let file =
+            rustix::fs::openat2(parent, prefix, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
+        if is_last {
+            return Ok(file.into());
+        }
+        directory = Some(file.into());
+    }
 }
 
 /// Calls `visit_entry` for each entry of the directory `handle` whose metadata its path gives access to.

@@ -17,6 +17,7 @@ mod launcher;
 mod lazy_files;
 mod lazy_tree;
 mod memory_monitor;
+mod mounts;
 mod page_buffer;
 mod process_memory;
 mod progress;

@@ -46,6 +46,14 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("lock is not poisoned")
 }
 
+/// The latest version of the system tree, and when its latest comparisons with the host began.
+#[derive(Debug, Clone)]
+struct CheckedTree {
+    tree: Arc<SystemTree>,
+    files_checked_at: Option<Instant>,
+    directories_checked_at: Option<Instant>,
+}
+
 /// The source of the system tree of this host.
 #[derive(Debug)]
 pub struct SystemFiles {
@@ -53,8 +61,8 @@ pub struct SystemFiles {
     system_paths: Option<Vec<PathBuf>>,
     hidden_paths: Vec<PathBuf>,
     store: ScanStore,
-    /// The latest version, and when its latest comparison with all files began. Never held during I/O.
-    latest: Mutex<Option<(Arc<SystemTree>, Option<Instant>)>>,
+    /// Never held during I/O.
+    latest: Mutex<Option<CheckedTree>>,
     /// Makes concurrent callers wait for one scan, which advances `progress`.
     scan_lock: Mutex<()>,
     progress: Arc<Progress>,
@@ -84,7 +92,7 @@ impl SystemFiles {
 
     /// Returns the latest known version. It does no I/O.
     pub fn find_latest_tree(&self) -> Option<Arc<SystemTree>> {
-        Some(lock_mutex(&self.latest).as_ref()?.0.clone())
+        Some(lock_mutex(&self.latest).as_ref()?.tree.clone())
     }
 
     /// Returns a version whose files were all compared with those of the host at most `max_age` ago. It calls
@@ -95,35 +103,49 @@ impl SystemFiles {
         progress: &Progress,
         report_progress: &mut dyn FnMut(HashProgress),
     ) -> io::Result<Arc<SystemTree>> {
-        let requested_at = Instant::now();
-        let find_recent_tree = || {
-            let (tree, checked_at) = lock_mutex(&self.latest).clone()?;
-            (requested_at.saturating_duration_since(checked_at?) <= max_age).then_some(tree)
-        };
-        if let Some(tree) = find_recent_tree() {
-            return Ok(tree);
-        }
-        progress.set_dependency(&self.progress);
-        let _guard = lock_mutex(&self.scan_lock);
-        find_recent_tree().map_or_else(|| self.update_tree(CheckDepth::Files, report_progress), Ok)
+        self.check_tree(CheckDepth::Files, max_age, progress, report_progress)
     }
 
     /// Like [`Self::capture_tree`], but it only makes sure that no file has been added, removed or replaced.
     /// That is cheaper, and misses a write to an existing file.
     pub fn refresh_tree(
         &self,
+        max_age: Duration,
         progress: &Progress,
         report_progress: &mut dyn FnMut(HashProgress),
     ) -> io::Result<Arc<SystemTree>> {
+        self.check_tree(CheckDepth::Directories, max_age, progress, report_progress)
+    }
+
+    fn check_tree(
+        &self,
+        depth: CheckDepth,
+        max_age: Duration,
+        progress: &Progress,
+        report_progress: &mut dyn FnMut(HashProgress),
+    ) -> io::Result<Arc<SystemTree>> {
+        let requested_at = Instant::now();
+        let find_recent_tree = || {
+            let latest = lock_mutex(&self.latest).clone()?;
+            let checked_at = match depth {
+                CheckDepth::Files => latest.files_checked_at,
+                CheckDepth::Directories => latest.directories_checked_at,
+            };
+            (requested_at.saturating_duration_since(checked_at?) <= max_age).then_some(latest.tree)
+        };
+        if let Some(tree) = find_recent_tree() {
+            return Ok(tree);
+        }
         progress.set_dependency(&self.progress);
         let _guard = lock_mutex(&self.scan_lock);
-        self.update_tree(CheckDepth::Directories, report_progress)
+        find_recent_tree().map_or_else(|| self.update_tree(depth, report_progress), Ok)
     }
 
     /// Returns whether [`Self::refresh_tree`] has work. It uses one thread, and delays no other caller.
     pub fn has_changed_directory(&self, progress: &Progress) -> bool {
-        let latest = self.find_latest_tree();
-        !latest.is_some_and(|tree| tree.scan.is_current(CheckDepth::Directories, 1, progress))
+        let scan = (self.find_latest_tree())
+            .and_then(|tree| tree.scan.confirm_mounts(&tree.visibility.plan_system_tree()));
+        !scan.is_some_and(|scan| scan.is_current(CheckDepth::Directories, 1, progress))
     }
 
     /// See [`Visibility::for_system`].
@@ -146,14 +168,15 @@ impl SystemFiles {
         let visibility = self.create_visibility(self.system_paths.as_deref());
         let plan = visibility.plan_system_tree();
         let (previous, checked_at) = match latest {
-            Some((tree, checked_at)) => (Some(tree.scan.clone()), checked_at),
+            Some(latest) => (Some(latest.tree.scan.clone()), latest.files_checked_at),
             None => (self.store.load_scan().map(Arc::new), None),
         };
-        let current = previous.clone().filter(|scan| {
-            scan.details.scope == visibility.hash_scope(&plan)
-                && scan.is_current(depth, MAX_STATUS_THREAD_COUNT, &self.progress)
-        });
-        let (scan, checked_at) = match current {
+        let current =
+            previous.as_ref().and_then(|scan| scan.confirm_mounts(&plan)).filter(|scan| {
+                scan.details.scope == visibility.hash_scope(&plan)
+                    && scan.is_current(depth, MAX_STATUS_THREAD_COUNT, &self.progress)
+            });
+        let (scan, files_checked_at) = match current {
             Some(scan) if depth == CheckDepth::Directories => (scan, checked_at),
             Some(scan) => (scan, Some(started_at)),
             None => {
@@ -172,7 +195,11 @@ impl SystemFiles {
             }
         };
         let tree = Arc::new(SystemTree { visibility, scan, store: self.store.clone() });
-        *lock_mutex(&self.latest) = Some((tree.clone(), checked_at));
+        *lock_mutex(&self.latest) = Some(CheckedTree {
+            tree: tree.clone(),
+            files_checked_at,
+            directories_checked_at: Some(started_at),
+        });
         Ok(tree)
     }
 
@@ -209,7 +236,11 @@ impl SystemFiles {
         {
             self.store.distrust_file(content);
             let tree = SystemTree { scan: Arc::new(scan), ..SystemTree::clone(&latest) };
-            *lock_mutex(&self.latest) = Some((Arc::new(tree), None));
+            *lock_mutex(&self.latest) = Some(CheckedTree {
+                tree: Arc::new(tree),
+                files_checked_at: None,
+                directories_checked_at: None,
+            });
         }
         Ok(is_imported)
     }

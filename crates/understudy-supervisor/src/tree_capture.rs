@@ -1,6 +1,6 @@
 //! Copying a declared directory into the cache, with an index that identifies its content.
 
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
@@ -11,8 +11,11 @@ use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
 
 use crate::content_cache::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
-use crate::host_paths::{get_path_errno, mark_unreadable_directory, open_handle, read_directory};
-use crate::visibility::{Visibility, convert_metadata};
+use crate::host_paths::{
+    get_path_errno, mark_unreadable_directory, open_handle, open_regular_file, read_directory,
+};
+use crate::mounts::MountId;
+use crate::visibility::{Access, Visibility, convert_metadata};
 use crate::{ContentCache, Progress};
 
 /// The bound on the entries of one tree. A larger tree is refused.
@@ -75,12 +78,12 @@ impl TreeScan {
         while let Some((directory_index, directory)) = directories.pop() {
             let first_index = entries.len();
             let children = list_children(&directory, visibility, first_index, progress)?;
-            for (path, metadata, host_metadata) in children {
+            for (path, metadata, version) in children {
                 let name = path.file_name().unwrap_or_default().as_bytes().to_vec();
                 if metadata.kind == FileKind::Directory {
                     directories.push((entries.len(), path));
-                } else if metadata.kind == FileKind::Regular {
-                    let source = SourceFile { path, version: FileVersion::new(&host_metadata) };
+                } else if let Some(version) = version {
+                    let source = SourceFile { path, version };
                     if metadata.size > MAX_PACKED_FILE_BYTES {
                         groups.push_mut(Group::default()).push_file(source, entries.len());
                     } else {
@@ -118,22 +121,34 @@ impl TreeScan {
     }
 }
 
-/// Returns the visible entries of `directory`, sorted by name. An unreadable directory has none.
+/// Returns the visible entries of `directory`, sorted by name, each regular file with its version. An unreadable
+/// directory has none.
 fn list_children(
     directory: &Path,
     visibility: &Visibility,
     preceding_entry_count: usize,
     progress: &Progress,
-) -> io::Result<Vec<(PathBuf, FileMetadata, Metadata)>> {
-    let mut children = Vec::new();
+) -> io::Result<Vec<(PathBuf, FileMetadata, Option<FileVersion>)>> {
+    let (mut children, mut omitted_paths) = (Vec::new(), Vec::new());
     let directory_access = visibility.get_access(directory);
-    let mut add_child = |entry: fs::DirEntry, host_metadata: Metadata| {
+    let mut add_child = |handle: &File, entry: fs::DirEntry, host_metadata: Metadata| {
         let path = directory.join(entry.file_name());
         let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
         let access = visibility.get_child_access(&path, directory_access);
         if let Ok(mut metadata) = convert_metadata(&host_metadata, access, read_target) {
             mark_unreadable_directory(&entry.path(), &mut metadata);
-            children.push((path, metadata, host_metadata));
+            let mount =
+                host_metadata.is_file().then(|| MountId::read_id(handle, entry.file_name()));
+            match mount.transpose() {
+                Ok(mount) => {
+                    let version = mount.map(|mount| FileVersion::new(mount, &host_metadata));
+                    children.push((path, metadata, version))
+                }
+                // The file has just been removed.
+                Err(error) => drop(get_path_errno(error)?),
+            }
+        } else if access == Access::Full && !host_metadata.is_symlink() {
+            omitted_paths.push(path);
         }
         if preceding_entry_count + children.len() > MAX_TREE_ENTRY_COUNT {
             let message = format!("it has more than {MAX_TREE_ENTRY_COUNT} entries");
@@ -141,9 +156,14 @@ fn list_children(
         }
         Ok(())
     };
-    let result =
-        open_handle(directory).and_then(|handle| read_directory(&handle, progress, &mut add_child));
+    let result = open_handle(directory).and_then(|handle| {
+        read_directory(&handle, progress, |entry, metadata| add_child(&handle, entry, metadata))
+    });
     result.or_else(|error| get_path_errno(error).map(drop))?;
+    if let Some(example) = omitted_paths.first() {
+        let entry_count = omitted_paths.len();
+        tracing::warn!(entry_count, ?example, "a match does not see declared sockets and devices");
+    }
     children.sort_unstable_by(|left, right| left.0.as_os_str().cmp(right.0.as_os_str()));
     Ok(children)
 }
@@ -170,7 +190,7 @@ pub(crate) fn capture_tree(
             }
             packs.push(pack.identity);
         } else {
-            let content = match sources[0].open_file() {
+            let content = match open_regular_file(&sources[0].path) {
                 Ok(file) => Ok(cache.import_file(&file, None, progress)?),
                 Err(error) => Err(get_path_errno(error)?),
             };

@@ -107,6 +107,10 @@ pub(crate) enum CaptureScope {
 /// The paths that make up a tree, each with its scope.
 pub(crate) type CapturePlan = BTreeMap<PathBuf, CaptureScope>;
 
+pub(crate) fn is_in_plan(plan: &CapturePlan, path: &Path) -> bool {
+    plan.contains_key(path) || path.ancestors().any(|it| plan.get(it) == Some(&CaptureScope::Whole))
+}
+
 impl Visibility {
     /// Returns what every program may see. `system_paths` replaces the system paths of this host.
     pub fn for_system<'a>(
@@ -216,11 +220,8 @@ impl Visibility {
 
     /// Returns a value that identifies the paths of `plan` without the hidden ones.
     pub fn hash_scope(&self, plan: &CapturePlan) -> [u8; 32] {
-        let is_in_plan = |path: &&PathBuf| {
-            plan.contains_key(*path)
-                || path.ancestors().any(|it| plan.get(it) == Some(&CaptureScope::Whole))
-        };
-        let hidden_trees: Vec<_> = self.hidden_trees.iter().filter(is_in_plan).collect();
+        let hidden_trees: Vec<_> =
+            self.hidden_trees.iter().filter(|path| is_in_plan(plan, path)).collect();
         blake3::hash(format!("{plan:?} {hidden_trees:?}").as_bytes()).into()
     }
 
@@ -247,6 +248,15 @@ impl Visibility {
         paths.filter(|path| is_declared(path) && self.is_copyable(path)).collect()
     }
 
+    /// Returns the read paths that are system directories, or directories in one that lead to a system path.
+    pub fn list_declared_system_directories(&self) -> impl Iterator<Item = &PathBuf> {
+        self.owned_paths.intersection(&self.declared_trees).filter(|path| {
+            self.get_access(path) == Access::Full
+                && self.is_in_system_tree(path)
+                && !self.is_copyable(path)
+        })
+    }
+
     fn is_copyable(&self, path: &Path) -> bool {
         !(self.system_paths.contains(path) && path.is_dir())
             && (path.starts_with("/dev/shm")
@@ -256,8 +266,9 @@ impl Visibility {
     /// Returns the paths that a match captures when it starts, with its `system_additions`.
     pub fn plan_declared_paths(&self, system_additions: &BTreeSet<PathBuf>) -> CapturePlan {
         let is_whole = |path: &Path| {
-            let trees = [&self.declared_trees, &self.interpreter_trees, system_additions];
-            trees.iter().any(|trees| trees.contains(path)) && self.is_copyable(path)
+            let trees = [&self.declared_trees, &self.interpreter_trees];
+            system_additions.contains(path)
+                || trees.iter().any(|trees| trees.contains(path)) && self.is_copyable(path)
         };
         let get_scope = |path: &Path| match path {
             _ if is_whole(path) => CaptureScope::Whole,
@@ -367,6 +378,7 @@ pub(crate) fn convert_metadata(
     let kind = match metadata.mode() & libc::S_IFMT {
         libc::S_IFREG if is_visible => FileKind::Regular,
         libc::S_IFDIR if is_visible => FileKind::Directory,
+        libc::S_IFIFO if access == Access::Full => FileKind::Fifo,
         libc::S_IFLNK if is_visible => FileKind::Symlink(read_target()?),
         _ => return Err(Errno::NOENT.into()),
     };

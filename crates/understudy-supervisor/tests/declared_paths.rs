@@ -21,6 +21,7 @@ use understudy_supervisor::runner::{
 use understudy_supervisor::{
     ContentCache, ContentPolicy, HostFiles, Launcher, Progress, SystemFiles, find_hash_directory,
 };
+use understudy_testing::{enter_wrapper, expect_success};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -293,7 +294,61 @@ fn hidden_paths_and_special_files_stay_out_of_a_tree() {
 }
 
 #[test]
-fn system_directories_are_not_copied_but_a_directory_within_them_is() {
+fn a_fifo_and_a_path_beyond_path_max_are_in_a_tree() {
+    let fixture = Fixture::new(1);
+    let descend = r#"
+import os, stat, sys
+os.chdir(sys.argv[1] + "/game")
+def descend(enter):
+    for _ in range(45):
+        enter("d" * 200)
+        os.chdir("d" * 200)
+"#;
+    let create = "os.mkfifo('console'); descend(os.mkdir); open('map', 'w').write('deep')";
+    let mut command = Command::new("/usr/bin/python3");
+    expect_success(command.args(["-c", &format!("{descend}{create}")]).arg(fixture.0.path()));
+    let read = "fifo = os.open('console', os.O_RDWR); os.write(fifo, b'quit')
+print(stat.S_ISFIFO(os.fstat(fifo).st_mode), os.read(fifo, 9), 'console' in os.listdir())
+descend(os.stat); print(open('map').read())";
+    let program = fixture.create_program(&["/usr/bin/python3", "-c", &format!("{descend}{read}")]);
+    assert_eq!(read_output(&mut start_capturing(program)), "True b'quit' True\ndeep\n");
+}
+
+/// Returns the bytes that this thread has read so far.
+fn count_read_bytes() -> usize {
+    let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+    text.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+/// An image can give another content the same device, inode, size and times.
+#[test]
+fn a_file_is_read_again_on_a_new_mount() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let (fixture, (cache, _directory)) = (Fixture::new(1), create_cache());
+    fixture.write_file("game/packed", vec![1; 3 << 20]);
+    // An import trusts the version of a file only if that is older than 2 s.
+    std::thread::sleep(Duration::from_millis(2_100));
+    let system_files = SystemFiles::new(Vec::new(), None).with_system_paths(Vec::new());
+    let (program, progress) = (fixture.create_shell(""), &Progress::default());
+    let program = ProgramSpec { program: "/absent".into(), ..program };
+    let system = system_files.capture_tree(Duration::ZERO, progress, &mut |_| {}).unwrap();
+    let files = HostFiles::new(&program, system, cache, progress).unwrap();
+    let count_captured_mebibytes = || {
+        let initial_count = count_read_bytes();
+        files.capture_declared_paths(false, progress).unwrap();
+        (count_read_bytes() - initial_count) >> 20
+    };
+    assert_eq!([count_captured_mebibytes(), count_captured_mebibytes()], [8, 0]);
+    let path = fixture.get_path("game");
+    expect_success(Command::new("mount").arg("--bind").args([&path, &path]));
+    assert_eq!([count_captured_mebibytes(), count_captured_mebibytes()], [8, 0]);
+    expect_success(Command::new("umount").arg(path));
+}
+
+#[test]
+fn only_the_declared_system_directories_are_copied() {
     let (cache, _directory) = create_cache();
     let read_paths = ["/usr/games", "/usr/share/common-licenses"];
     let program = ProgramSpec {
@@ -310,7 +365,7 @@ fn system_directories_are_not_copied_but_a_directory_within_them_is() {
     let expected = [
         "/usr/share/common-licenses false",
         "/usr/share true",
-        "/usr/games true",
+        "/usr/games false",
         "/usr/bin/true false",
         "/usr/bin true",
         "/usr true",

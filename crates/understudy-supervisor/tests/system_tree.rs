@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +16,7 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::{
     ContentCache, HostFiles, LazyFiles, LazyTree, Progress, SystemFiles, SystemTree,
 };
+use understudy_testing::{enter_wrapper, expect_success};
 
 /// A scan trusts the version of a file only if that is older than 2 s.
 const SETTLING_TIME: Duration = Duration::from_millis(2_100);
@@ -148,7 +150,7 @@ fn an_upgrade_changes_the_tree_of_the_next_match_only() {
         apply_upgrade(machine);
         assert!(!changes_directory || agent.has_changed_directory(&Progress::default()));
         let new_tree = match changes_directory {
-            true => agent.refresh_tree(&Progress::default(), &mut |_| {}).unwrap(),
+            true => agent.refresh_tree(Duration::ZERO, &Progress::default(), &mut |_| {}).unwrap(),
             false => capture_tree(&agent),
         };
         assert_eq!(machine.list_names(&old_tree, "usr/lib"), ["deep", "rules"]);
@@ -198,6 +200,63 @@ fn a_stored_hash_saves_the_read_and_is_replaced_if_it_is_wrong() {
         capture_tree(&machine.start_agent()).get_tree().list_differences(first_tree.get_tree()),
         []
     );
+}
+
+/// A store through a mapping on tmpfs stands for a new image, since it changes no metadata either.
+#[test]
+fn the_files_of_a_new_mount_are_hashed_again() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let machine = Machine::new("/dev/shm");
+    machine.write_file("usr/lib/large", "").set_len(LARGE_FILE_BYTES).unwrap();
+    let file = machine.write_file("usr/lib/rules", "a");
+    // SAFETY: Only this test writes to the file, and nothing truncates it.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    mapping[0] = b'a';
+    std::thread::sleep(SETTLING_TIME);
+    let mut agent = machine.start_agent();
+    assert_eq!(machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules").unwrap(), "a");
+    let path = machine.get_path("usr");
+    for (content, restarts_agent) in [("b", false), ("c", true)] {
+        mapping.copy_from_slice(content.as_bytes());
+        expect_success(Command::new("mount").arg("--bind").args([&path, &path]));
+        assert!(agent.has_changed_directory(&Progress::default()));
+        if restarts_agent {
+            agent = machine.start_agent();
+        }
+        let tree = capture_tree(&agent);
+        assert_eq!(machine.read_file(&agent, &tree, "usr/lib/rules").unwrap(), content);
+        expect_success(Command::new("umount").arg(&path));
+    }
+}
+
+#[test]
+fn a_check_of_the_directories_finds_a_replaced_file_that_is_a_system_path() {
+    let machine = Machine::new("/tmp");
+    std::thread::sleep(SETTLING_TIME);
+    let agent = machine.start_agent().with_system_paths(vec![machine.get_path("usr/lib/rules")]);
+    capture_tree(&agent);
+    machine.write_file("usr/lib/next", "b");
+    assert!(!agent.has_changed_directory(&Progress::default()));
+    fs::rename(machine.get_path("usr/lib/next"), machine.get_path("usr/lib/rules")).unwrap();
+    assert!(agent.has_changed_directory(&Progress::default()));
+}
+
+#[test]
+fn a_declared_system_directory_is_copied_unless_it_exceeds_the_limit() {
+    let machine = Machine::new("/tmp");
+    machine.write_file("usr/lib/private", "");
+    machine.set_mode("usr/lib/private", 0o600);
+    let is_copied = || {
+        let files = machine.open_host_files("usr/lib").unwrap();
+        let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
+        let path = machine.get_path("usr/lib/").into_os_string().into_vec();
+        results.iter().filter_map(FileResult::get_content).any(|content| content.path == path)
+    };
+    assert!(is_copied());
+    machine.write_file("usr/lib/huge", "").set_len((4 << 30) + 1).unwrap();
+    assert!(!is_copied());
 }
 
 #[test]

@@ -18,7 +18,11 @@ pub fn capture_system_tree(system_files: &SystemFiles) -> Result<()> {
         progress_bar.set_length(total_bytes);
         progress_bar.set_position(hashed_bytes);
     };
-    let result = system_files.refresh_tree(&Progress::default(), &mut show_progress);
+    let result = system_files.refresh_tree(
+        std::time::Duration::ZERO,
+        &Progress::default(),
+        &mut show_progress,
+    );
     progress_bar.inspect(ProgressBar::finish_and_clear);
     Ok(result.map(drop)?)
 }

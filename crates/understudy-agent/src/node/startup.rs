@@ -69,8 +69,15 @@ fn hash_system_files(config: &AgentConfig) -> std::io::Result<SystemFiles> {
     if let Some(paths) = &config.system_paths {
         system_files = system_files.with_system_paths(paths.clone());
     }
+    let system_paths = config.system_paths.as_deref().unwrap_or_default();
+    for (key, paths) in [("hidden_paths", &config.hidden_paths[..]), ("system_paths", system_paths)]
+    {
+        for path in paths.iter().filter(|path| path.try_exists().is_ok_and(|exists| !exists)) {
+            tracing::warn!(?path, "an entry of {key} does not exist");
+        }
+    }
     let mut logged_at: Option<Instant> = None;
-    system_files.refresh_tree(&Progress::default(), &mut |progress| {
+    system_files.refresh_tree(Duration::ZERO, &Progress::default(), &mut |progress| {
         if logged_at.is_none_or(|logged_at| logged_at.elapsed() >= HASH_LOG_INTERVAL) {
             tracing::info!(progress.hashed_bytes, progress.total_bytes, "hashing the system files");
             logged_at = Some(Instant::now());

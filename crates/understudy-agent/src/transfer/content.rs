@@ -29,8 +29,8 @@ use understudy_supervisor::{ContentReader, Progress, TreePart};
 
 pub(super) use self::holders::answer_query;
 pub(crate) use self::holders::fetch_from_any_host;
-use self::lazy_trees::complete_tree;
 pub(crate) use self::lazy_trees::run_tree_completion;
+use self::lazy_trees::{check_own_tree, complete_tree};
 use super::messages::{ContentOffer, Reply, Request};
 use super::peers::Peer;
 use crate::clock::read_wall_time;
@@ -117,8 +117,11 @@ pub(super) async fn accept_contents(
             if content.is_lazy_tree() && !is_urgent {
                 let match_age =
                     Duration::from_nanos(read_wall_time().0.saturating_sub(match_created_at.0));
+                if !content.is_image_tree() {
+                    check_own_tree(host, match_age).await?;
+                }
                 let leader = Peer::new(source.source.clone());
-                complete_tree(host, content, match_age, Some(leader), check_space).await?;
+                complete_tree(host, content, Some(leader), check_space).await?;
             }
         }
         anyhow::Ok(())

@@ -140,6 +140,7 @@ impl HostCache {
         let kind = match &metadata.kind {
             FileKind::Regular => NodeKind::Regular(FileData::new_unknown(metadata.size)),
             FileKind::Directory => NodeKind::new_directory(Some(path.to_vec())),
+            FileKind::Fifo => NodeKind::Pipe(Box::default()),
             FileKind::Symlink(target) => {
                 self.follow_symlink(path, target);
                 NodeKind::Symlink(ByteBuf::from(target.as_slice()))

@@ -65,7 +65,7 @@ impl Machine {
     pub fn get_metadata(&self, path: &str) -> Option<FileMetadata> {
         let (kind, content) = self.host_files.get(path)?;
         let permissions = match kind {
-            FileKind::Regular => 0o644,
+            FileKind::Regular | FileKind::Fifo => 0o644,
             FileKind::Directory => 0o755,
             FileKind::Symlink(_) => 0o777,
         };

@@ -133,7 +133,7 @@ pub enum PathSource {
     LazyTree(ContentReference),
 }
 
-/// The type of a host file. Devices, sockets and FIFOs of the host are invisible.
+/// The type of a host file. Devices and sockets of the host are invisible.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileKind {
     /// A regular file.
@@ -142,6 +142,8 @@ pub enum FileKind {
     Directory,
     /// A symbolic link with this target.
     Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A FIFO among the declared paths. It is empty, and no process of the host has it open.
+    Fifo,
 }
 
 /// The host-independent part of `stat`.
@@ -202,6 +204,7 @@ enum EncodedKind {
     Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
     WithInode(FileKind, InodeMetadata),
     WithOwner(FileKind, InodeMetadata, Owner),
+    Fifo,
 }
 
 /// The encoding of [`FileMetadata`]. Recordings fix its fields, but integers have a variable length, so
@@ -225,6 +228,7 @@ impl From<FileMetadata> for EncodedMetadata {
             FileKind::Regular => EncodedKind::Regular,
             FileKind::Directory => EncodedKind::Directory,
             FileKind::Symlink(target) => EncodedKind::Symlink(target),
+            FileKind::Fifo => EncodedKind::Fifo,
         };
         let permissions_and_nanoseconds =
             u64::from(modified_nanoseconds) << u16::BITS | u64::from(permissions);
@@ -242,6 +246,7 @@ impl From<EncodedMetadata> for FileMetadata {
             EncodedKind::Regular => (FileKind::Regular, InodeMetadata::default()),
             EncodedKind::Directory => (FileKind::Directory, InodeMetadata::default()),
             EncodedKind::Symlink(target) => (FileKind::Symlink(target), InodeMetadata::default()),
+            EncodedKind::Fifo => (FileKind::Fifo, InodeMetadata::default()),
             EncodedKind::WithInode(kind, inode) => (kind, inode),
             EncodedKind::WithOwner(kind, inode, owner) => {
                 (kind, InodeMetadata { owner: Some(owner), ..inode })

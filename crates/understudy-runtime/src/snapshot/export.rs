@@ -112,7 +112,7 @@ impl RegularFile {
     }
 }
 
-/// Returns the entry at `path` for an entry of an index, unless that is an unreadable file.
+/// Returns the entry at `path` for an entry of an index, unless that is an unreadable file or a FIFO.
 fn convert_declared_entry(
     path: Vec<u8>,
     IndexEntry { metadata, body, .. }: &IndexEntry<'_>,
@@ -127,7 +127,7 @@ fn convert_declared_entry(
                 Some(RegularFile { source: Source::Declared(*hash), size }),
             )
         }
-        (FileKind::Regular, _) => return None,
+        (FileKind::Regular | FileKind::Fifo, _) => return None,
     };
     let modified = [metadata.modified_seconds, metadata.modified_nanoseconds.into()];
     Some((ExportEntry { path, permissions: metadata.permissions, modified, kind }, file))

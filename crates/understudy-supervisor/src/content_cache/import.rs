@@ -1,7 +1,7 @@
 //! Copying host files into the cache. Each version of a file is copied once.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Metadata};
+use std::fs::{File, Metadata};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -9,15 +9,14 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
-use rustix::io::Errno;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::pack::{MEMBER_ALIGNMENT_BYTES, encode_pack};
 use understudy_protocol::ids::ContentHash;
 
 use super::{ContentCache, PartialEntry, TreePart};
 use crate::Progress;
-use crate::host_paths::{convert_path, get_path_errno};
+use crate::host_paths::{convert_path, get_path_errno, open_regular_file};
+use crate::mounts::MountId;
 
 /// Smaller files of a tree go into packs. Reading a larger one costs far more than opening it.
 pub(crate) const MAX_PACKED_FILE_BYTES: u64 = 4 << 20;
@@ -35,13 +34,30 @@ pub(crate) type Identity = (ContentHash, u64);
 /// Identifies one version of a host file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct FileVersion {
-    device: u64,
-    inode: u64,
-    pub size: u64,
-    changed_at: Duration,
+    mount: MountId,
+    status: FileStatus,
 }
 
 impl FileVersion {
+    pub fn new(mount: MountId, metadata: &Metadata) -> Self {
+        Self { mount, status: FileStatus::new(metadata) }
+    }
+
+    fn read_version(file: &File) -> io::Result<Self> {
+        Ok(Self::new(MountId::read_id(file, "")?, &file.metadata()?))
+    }
+}
+
+/// Identifies one version of a file within its mount.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct FileStatus {
+    device: u64,
+    inode: u64,
+    size: u64,
+    changed_at: Duration,
+}
+
+impl FileStatus {
     pub fn new(metadata: &Metadata) -> Self {
         let changed_at =
             Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
@@ -65,16 +81,7 @@ pub(crate) struct SourceFile {
 impl SourceFile {
     /// Returns the bytes that the file takes in a pack.
     pub fn get_padded_size(&self) -> u64 {
-        self.version.size.max(1).next_multiple_of(MEMBER_ALIGNMENT_BYTES as u64)
-    }
-
-    /// Opens the file, which may have been replaced since `version` was read.
-    pub fn open_file(&self) -> io::Result<File> {
-        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let file =
-            rustix::fs::openat2(CWD, &self.path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
-        let file = File::from(file);
-        if file.metadata()?.is_file() { Ok(file) } else { Err(Errno::NOENT.into()) }
+        self.version.status.size.max(1).next_multiple_of(MEMBER_ALIGNMENT_BYTES as u64)
     }
 }
 
@@ -110,8 +117,12 @@ pub(super) struct ImportSlot {
 
 /// Returns the version of the file at the path of `reference`, if it is regular and has its size.
 fn find_version(reference: &ContentReference) -> Option<FileVersion> {
-    let metadata = fs::metadata(convert_path(&reference.path)).ok()?;
-    (metadata.is_file() && metadata.len() == reference.size).then(|| FileVersion::new(&metadata))
+    let mut options = File::options();
+    let handle = options.read(true).custom_flags(libc::O_PATH).open(convert_path(&reference.path));
+    let (metadata, handle) = handle.and_then(|it| Ok((it.metadata()?, it))).ok()?;
+    let mount = MountId::read_id(handle, "").ok()?;
+    (metadata.is_file() && metadata.len() == reference.size)
+        .then(|| FileVersion::new(mount, &metadata))
 }
 
 /// Makes each later write to `file` through a shared mapping change its ctime, and returns whether that is
@@ -207,18 +218,19 @@ impl ContentCache {
         expected_hash: Option<ContentHash>,
         progress: &Progress,
     ) -> io::Result<Identity> {
-        let version = FileVersion::new(&file.metadata()?);
+        let version = FileVersion::read_version(file)?;
+        let size = version.status.size;
         let import = self.import_once(
             ImportKey::File(version),
-            version.size,
+            size,
             expected_hash,
             progress,
             |entry, progress| {
-                self.check_free_space(version.size)?;
+                self.check_free_space(size)?;
                 let is_settled =
-                    version.is_settled() && protect_mapped_pages(file, version.size, progress);
-                copy_bytes(file.take(version.size), entry, progress)?;
-                Ok((Vec::new(), is_settled && FileVersion::new(&file.metadata()?) == version))
+                    version.status.is_settled() && protect_mapped_pages(file, size, progress);
+                copy_bytes(file.take(size), entry, progress)?;
+                Ok((Vec::new(), is_settled && FileVersion::read_version(file)? == version))
             },
         );
         Ok(import?.identity)
@@ -237,11 +249,12 @@ impl ContentCache {
             expected_hash,
             progress,
             |entry, progress| {
-                let mut is_repeatable = sources.iter().all(|source| source.version.is_settled());
+                let mut is_repeatable =
+                    sources.iter().all(|source| source.version.status.is_settled());
                 let (mut contents, mut members) = (BTreeMap::new(), Vec::new());
                 for source in sources {
                     progress.record_advance();
-                    let file = match source.open_file() {
+                    let file = match open_regular_file(&source.path) {
                         Ok(file) => file,
                         Err(error) => {
                             let errno = get_path_errno(error)?;
@@ -250,15 +263,15 @@ impl ContentCache {
                             continue;
                         }
                     };
-                    is_repeatable =
-                        is_repeatable && protect_mapped_pages(&file, source.version.size, progress);
-                    let mut bytes = Vec::with_capacity(source.version.size as usize + 1);
+                    is_repeatable = is_repeatable
+                        && protect_mapped_pages(&file, source.version.status.size, progress);
+                    let mut bytes = Vec::with_capacity(source.version.status.size as usize + 1);
                     (&file).take(2 * MAX_PACKED_FILE_BYTES).read_to_end(&mut bytes)?;
                     if bytes.len() as u64 == 2 * MAX_PACKED_FILE_BYTES {
                         let path = source.path.display();
                         return Err(io::Error::other(format!("{path} grew while it was copied")));
                     }
-                    is_repeatable &= FileVersion::new(&file.metadata()?) == source.version;
+                    is_repeatable &= FileVersion::read_version(&file)? == source.version;
                     let hash = ContentHash(blake3::hash(&bytes).into());
                     members.push(Ok((hash, bytes.len() as u64)));
                     contents.insert(hash, bytes);

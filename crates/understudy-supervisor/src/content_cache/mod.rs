@@ -19,7 +19,9 @@ use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::store::ContentStore;
 use understudy_protocol::ids::ContentHash;
 
-pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
+pub(crate) use self::import::{
+    FileStatus, FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile,
+};
 use self::import::{ImportKey, ImportSlot};
 pub use self::memory::ContentReader;
 pub(crate) use self::memory::{LoadedContent, SealedContent};

@@ -16,12 +16,17 @@ use understudy_protocol::files::index::{EntryBody, IndexEntry, encode_index};
 use understudy_protocol::files::{FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
 
-use super::status::{MAX_STATUS_THREAD_COUNT, ScanDetails, UNCOMPARED_INODE, UNTRUSTED_INODE};
+use super::status::{
+    MAX_STATUS_THREAD_COUNT, ScanDetails, UNCOMPARED_INODE, UNTRUSTED_INODE, read_mounts,
+};
 use super::store::StoreLock;
 use super::{LazyTree, ScanStore, TreeScan, run_in_pool};
 use crate::Progress;
-use crate::content_cache::{FileVersion, SourceFile};
-use crate::host_paths::{get_path_errno, mark_unreadable_directory, open_handle, read_directory};
+use crate::content_cache::FileStatus;
+use crate::host_paths::{
+    get_path_errno, mark_unreadable_directory, open_handle, open_regular_file, read_directory,
+};
+use crate::mounts::MountTable;
 use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility, convert_metadata};
 
 /// Hashing waits for the disk as much as for the CPU.
@@ -46,7 +51,8 @@ pub struct HashProgress {
 }
 
 struct Node {
-    source: SourceFile,
+    path: PathBuf,
+    status: FileStatus,
     metadata: FileMetadata,
     /// A file has `Children` until its hash is known.
     body: EntryBody,
@@ -57,7 +63,7 @@ struct Node {
 
 impl Node {
     fn get_name(&self) -> &[u8] {
-        self.source.path.file_name().unwrap_or_default().as_bytes()
+        self.path.file_name().unwrap_or_default().as_bytes()
     }
 
     fn needs_hash(&self) -> bool {
@@ -88,6 +94,8 @@ pub(crate) struct TreeScanner<'a> {
 impl TreeScanner<'_> {
     /// Returns the tree of `plan`. It calls `report_progress` periodically while it hashes many files.
     pub fn scan_tree(&self, report_progress: &mut dyn FnMut(HashProgress)) -> io::Result<TreeScan> {
+        // A mount that replaces one of these during the scan makes the next check fail.
+        let mounts = read_mounts(self.plan)?;
         let (root, entry_count) = (Path::new("/"), AtomicUsize::new(0));
         let root = run_in_pool(MAX_STATUS_THREAD_COUNT, || {
             let access = self.visibility.get_access(root);
@@ -106,7 +114,7 @@ impl TreeScanner<'_> {
             nodes.extend(children);
             index += 1;
         }
-        let (lock, is_large) = self.reuse_hashes(&mut nodes, report_progress);
+        let (lock, is_large) = self.reuse_hashes(&mut nodes, &mounts, report_progress);
         self.hash_files(&mut nodes, lock.as_ref(), report_progress)?;
 
         let entries = nodes.iter().map(|node| IndexEntry {
@@ -119,6 +127,7 @@ impl TreeScanner<'_> {
             tree: Arc::new(LazyTree::from_index(encode_index(entries, &[]))),
             details: ScanDetails {
                 scope: self.visibility.hash_scope(self.plan),
+                mounts,
                 inodes: nodes.iter().map(|node| node.inode).collect(),
                 private_paths: private_paths.map(|it| it.as_os_str().as_bytes().to_vec()).collect(),
             },
@@ -148,10 +157,11 @@ impl TreeScanner<'_> {
         if access == Access::Full {
             mark_unreadable_directory(&path, &mut metadata);
         }
-        let source = SourceFile { path, version: FileVersion::new(host_metadata) };
+        let status = FileStatus::new(host_metadata);
         let mut node = Node {
-            inode: if source.version.is_settled() { host_metadata.ino() } else { UNTRUSTED_INODE },
-            source,
+            inode: if status.is_settled() { host_metadata.ino() } else { UNTRUSTED_INODE },
+            path,
+            status,
             metadata,
             body: EntryBody::Children(0..0),
             children: Vec::new(),
@@ -160,7 +170,7 @@ impl TreeScanner<'_> {
         if !host_metadata.is_dir() {
             return Ok(Some(node));
         }
-        let directory = &node.source.path;
+        let directory = &node.path;
         let is_whole = is_parent_whole || self.plan.get(directory) == Some(&CaptureScope::Whole);
         // The times of `/etc` follow files outside the tree, and must not create new versions of it.
         if !is_whole && self.visibility.is_system_path(directory) {
@@ -224,9 +234,10 @@ impl TreeScanner<'_> {
     fn reuse_hashes(
         &self,
         nodes: &mut [Node],
+        mounts: &MountTable,
         report_progress: &mut dyn FnMut(HashProgress),
     ) -> (Option<StoreLock>, bool) {
-        let work_bytes = copy_hashes(self.previous, nodes);
+        let work_bytes = copy_hashes(self.previous, mounts, nodes);
         if work_bytes < MIN_STORED_WORK_BYTES {
             return (None, false);
         }
@@ -234,7 +245,8 @@ impl TreeScanner<'_> {
             self.progress.record_advance();
             report_progress(HashProgress { hashed_bytes: 0, total_bytes: work_bytes });
         });
-        let is_large = copy_hashes(self.store.load_scan().as_ref(), nodes) >= MIN_STORED_WORK_BYTES;
+        let is_large =
+            copy_hashes(self.store.load_scan().as_ref(), mounts, nodes) >= MIN_STORED_WORK_BYTES;
         (lock.filter(|_| is_large), is_large)
     }
 
@@ -273,7 +285,7 @@ impl TreeScanner<'_> {
 
     fn hash_file(&self, node: &mut Node, hashed_bytes: &AtomicU64) -> io::Result<()> {
         let read_file = || {
-            let (file, mut hasher) = (node.source.open_file()?, blake3::Hasher::new());
+            let (file, mut hasher) = (open_regular_file(&node.path)?, blake3::Hasher::new());
             while hasher.count() < node.metadata.size {
                 let (offset, size) = (hasher.count(), node.metadata.size);
                 hasher.update_reader((&file).take(HASH_CHUNK_BYTES.min(size - offset)))?;
@@ -283,11 +295,11 @@ impl TreeScanner<'_> {
                 }
                 hashed_bytes.fetch_add(hasher.count() - offset, Relaxed);
             }
-            io::Result::Ok((hasher, FileVersion::new(&file.metadata()?)))
+            io::Result::Ok((hasher, FileStatus::new(&file.metadata()?)))
         };
         node.body = match read_file() {
-            Ok((hasher, version)) => {
-                if version != node.source.version {
+            Ok((hasher, status)) => {
+                if status != node.status {
                     node.inode = UNTRUSTED_INODE;
                 }
                 node.metadata.size = hasher.count();
@@ -304,15 +316,17 @@ impl TreeScanner<'_> {
 
 /// Gives each file that is unchanged since `previous` its hash from there. Returns the work that is left
 /// and that a store could save, in bytes.
-fn copy_hashes(previous: Option<&TreeScan>, nodes: &mut [Node]) -> u64 {
+fn copy_hashes(previous: Option<&TreeScan>, mounts: &MountTable, nodes: &mut [Node]) -> u64 {
+    let has_same_mounts = previous.is_some_and(|it| mounts.has_same_mounts(&it.details.mounts));
     // The index of each node, with that of the same path in `previous`.
     let mut pending = Vec::from_iter(previous.map(|previous| (0, 0, previous)));
     while let Some((index, old_index, previous)) = pending.pop() {
         let (old_tree, node) = (previous.tree.get_index(), &mut nodes[index as usize]);
         let Some(old_entry) = old_tree.get_entry(old_index) else { continue };
         if let (EntryBody::Content { .. }, true) = (&old_entry.body, node.needs_hash()) {
-            let is_trusted =
-                node.inode != UNTRUSTED_INODE && node.inode == previous.get_inode(old_index);
+            let is_trusted = node.inode != UNTRUSTED_INODE
+                && node.inode == previous.get_inode(old_index)
+                && (has_same_mounts || mounts.has_same_mount(&previous.details.mounts, &node.path));
             if is_trusted && node.metadata == old_entry.metadata {
                 node.body = old_entry.body;
             }

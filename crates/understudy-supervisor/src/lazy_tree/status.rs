@@ -3,6 +3,7 @@
 //! A change of the names in a directory changes its times, so no directory is read. A change that this
 //! misses is found when the file is loaded.
 
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use understudy_protocol::files::{ContentReference, FileKind};
 use super::{LazyTree, run_in_pool};
 use crate::Progress;
 use crate::host_paths::{compute_change_delay, convert_path, open_handle};
+use crate::mounts::MountTable;
+use crate::visibility::{CapturePlan, is_in_plan};
 
 /// More threads would only contend in the kernel, and take cores from matches.
 pub(crate) const MAX_STATUS_THREAD_COUNT: usize = 8;
@@ -39,6 +42,7 @@ pub(crate) enum CheckDepth {
 pub(crate) struct ScanDetails {
     /// Identifies the paths that the scan has covered.
     pub scope: [u8; 32],
+    pub mounts: MountTable,
     /// The inode number of each entry.
     pub inodes: Vec<u64>,
     /// The entries that are omitted because some users may not read them.
@@ -52,8 +56,25 @@ pub(crate) struct TreeScan {
     pub details: ScanDetails,
 }
 
+/// Returns the mounts on which the files of `plan` are.
+pub(super) fn read_mounts(plan: &CapturePlan) -> io::Result<MountTable> {
+    MountTable::read_table(|path| is_in_plan(plan, path))
+}
+
 impl TreeScan {
-    /// Returns whether a new scan of the same paths would give the same tree, as far as `depth` shows that.
+    /// Returns this scan of `plan` with the present ids of its mounts, unless one of them has been replaced.
+    pub fn confirm_mounts(self: &Arc<Self>, plan: &CapturePlan) -> Option<Arc<Self>> {
+        let mounts = read_mounts(plan).ok()?;
+        if mounts == self.details.mounts {
+            return Some(self.clone());
+        }
+        mounts.has_same_mounts(&self.details.mounts).then(|| {
+            let details = ScanDetails { mounts, ..self.details.clone() };
+            Arc::new(Self { tree: self.tree.clone(), details })
+        })
+    }
+
+    /// Returns whether a new scan of the same paths and mounts would give the same tree, as far as `depth` shows that.
     pub fn is_current(&self, depth: CheckDepth, thread_count: usize, progress: &Progress) -> bool {
         let is_private = |path: &Vec<u8>| {
             convert_path(path).symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IROTH == 0)
@@ -104,12 +125,14 @@ impl TreeScan {
         let (Some(directory), Ok(handle)) = (tree_index.get_entry(index), open_handle(path)) else {
             return false;
         };
+        // No time shows that a file of such a directory has been replaced.
+        let is_uncompared = self.get_inode(index) == UNCOMPARED_INODE;
         for (index, entry) in
             directory.get_child_range().zip(tree_index.iterate_children(&directory))
         {
             if entry.metadata.kind == FileKind::Directory {
                 subdirectories.push((index, path.join(convert_path(entry.name))));
-            } else if depth == CheckDepth::Files {
+            } else if depth == CheckDepth::Files || is_uncompared {
                 let status = rustix::fs::statat(&handle, entry.name, AtFlags::SYMLINK_NOFOLLOW);
                 if !status.is_ok_and(|status| self.has_status(index, &entry, &status)) {
                     return false;
@@ -117,7 +140,7 @@ impl TreeScan {
             }
         }
         progress.record_advance();
-        (self.get_inode(index) == UNCOMPARED_INODE
+        (is_uncompared
             || rustix::fs::fstat(handle)
                 .is_ok_and(|status| self.has_status(index, &directory, &status)))
             && (subdirectories.par_iter())

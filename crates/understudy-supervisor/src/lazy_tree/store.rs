@@ -20,7 +20,7 @@ use super::status::ScanDetails;
 use super::{LazyTree, TreeScan};
 
 /// Builds with another layout of the file, or other visibility rules, use another name.
-const FILE_EXTENSION: &str = "scan-1";
+const FILE_EXTENSION: &str = "scan-2";
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 

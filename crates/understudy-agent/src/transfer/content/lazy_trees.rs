@@ -30,25 +30,39 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 /// The time until a host asks again for files that no other had.
 const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(60);
 
+/// The age of the checks of its directories and of its files with which a host may become a member. They bound
+/// the CPU time that a series of transfers costs to about a fifth of a core.
+const MAX_DIRECTORY_CHECK_AGE: Duration = Duration::from_secs(1);
+const MAX_FILE_CHECK_AGE: Duration = Duration::from_secs(10);
+
 const DOWNLOAD_CONCURRENCY: usize = 4;
 
-/// Copies the files of `tree` that this host lacks, as far as other hosts have them. The system directories
-/// count as they were at most `max_age` ago. `leader` is asked first, and must answer.
+/// Compares the system tree of this host with its files, before it gets a replica of a match of `match_age`. A host
+/// without replicas makes no other check, so it may have been upgraded long ago.
+pub(super) async fn check_own_tree(host: &Host, match_age: Duration) -> anyhow::Result<()> {
+    let system_files = host.system_files.clone();
+    run_file_operation(FILE_TIMEOUT, move |progress| {
+        let requested_at = Instant::now();
+        system_files.capture_tree(match_age.min(MAX_FILE_CHECK_AGE), progress, &mut |_| {})?;
+        let max_age = match_age.min(MAX_DIRECTORY_CHECK_AGE) + requested_at.elapsed();
+        system_files.refresh_tree(max_age, progress, &mut |_| {}).map(drop)
+    })
+    .await
+}
+
+/// Copies the files of `tree` that the latest system tree of this host lacks, as far as other hosts have them.
+/// `leader` is asked first, and must answer.
 pub(super) async fn complete_tree(
     host: &Arc<Host>,
     tree: &ContentReference,
-    max_age: Duration,
     leader: Option<Peer>,
     check_space: impl AsyncFnOnce(u64) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     if tree.is_image_tree() {
         return complete_image(host, tree).await;
     }
-    let (system_files, cache) = (host.system_files.clone(), host.content_cache.clone());
-    let own_tree = run_file_operation(FILE_TIMEOUT, move |progress| {
-        system_files.capture_tree(max_age, progress, &mut |_| {})
-    });
-    let own_tree = own_tree.await?.get_tree().clone();
+    let own_tree = host.system_files.find_latest_tree().context("this host has no system tree")?;
+    let (own_tree, cache) = (own_tree.get_tree().clone(), host.content_cache.clone());
     let copy = host.tree_copies.0.lock().entry(tree.hash).or_default().clone();
     let mut copy = copy.lock().await;
     let own_hash = own_tree.get_reference().hash;
@@ -151,7 +165,7 @@ pub(crate) async fn run_tree_completion(host: Arc<Host>) {
         let system_files = host.system_files.clone();
         let refresh = run_file_operation(FILE_TIMEOUT, move |progress| {
             if is_check_due && system_files.has_changed_directory(progress) {
-                system_files.refresh_tree(progress, &mut |_| {})?;
+                system_files.refresh_tree(Duration::ZERO, progress, &mut |_| {})?;
             }
             system_files.capture_tree(FILE_CHECK_INTERVAL, progress, &mut |_| {})
         });
@@ -162,9 +176,7 @@ pub(crate) async fn run_tree_completion(host: Arc<Host>) {
         }
         // The index of a spare that is being created may not have arrived.
         for tree in trees.values().filter(|tree| host.content_cache.contains_content(tree)) {
-            if let Err(error) =
-                complete_tree(&host, tree, Duration::MAX, None, async |_| Ok(())).await
-            {
+            if let Err(error) = complete_tree(&host, tree, None, async |_| Ok(())).await {
                 tracing::warn!("cannot complete the system files of a match: {error:#}");
             }
         }
