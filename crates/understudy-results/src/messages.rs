@@ -57,6 +57,16 @@ pub struct Archive {
     pub is_imported: bool,
 }
 
+/// An archive of which a disk has lost some chunks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedArchive {
+    /// What it was when it was stored.
+    pub archive: Archive,
+    /// The bytes that are not known to be damaged.
+    #[serde(with = "range_list")]
+    pub readable: ByteRanges,
+}
+
 /// Files that are still in a match process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Export {
@@ -94,7 +104,10 @@ pub struct Inventory {
     pub streams: [StreamInventory; 2],
     /// The archives that its disk has synced.
     pub archives: Vec<Archive>,
-    /// The archives that it has not.
+    /// The archives that it has synced and then damaged. They are sources, but do not count as copies.
+    #[serde(default)]
+    pub damaged_archives: Vec<DamagedArchive>,
+    /// The archives that it has not synced.
     pub exports: Vec<Export>,
     /// Why the latest export has failed.
     pub export_error: Option<String>,
@@ -110,6 +123,9 @@ pub struct Inventory {
     pub primary_epoch: Option<Epoch>,
     /// Whether the host is being drained, and so may be retired with its copy.
     pub is_draining: bool,
+    /// Whether the host is listed as unusable, as after a failure of its disk.
+    #[serde(default)]
+    pub is_unusable: bool,
     /// Whether the agent is of the previous release. It takes no orders, and does not report its archives.
     pub is_previous_release: bool,
 }
@@ -127,7 +143,8 @@ pub struct Order {
     pub should_store_archive: bool,
     /// Whether a commit quorum has synced `archive`, so that no process need keep files.
     pub is_archive_saved: bool,
-    /// The streams of which the copy on the host differs from the manifest, and must be replaced.
+    /// The streams of which the copy on the host differs from the final one. The host replaces it with bytes
+    /// that match the digest in `sources`, and keeps it if it cannot get them.
     pub discarded_streams: [bool; 2],
     /// The hosts from which to fetch, in order.
     pub sources: Vec<(String, Inventory)>,
@@ -139,6 +156,13 @@ pub struct Order {
     pub should_verify: bool,
     /// If present, a member first waits briefly for the byte of the stream at this offset.
     pub awaited_offset: Option<(Stream, u64)>,
+}
+
+impl Order {
+    /// Returns whether it asks the host to store anything.
+    pub fn has_work(&self) -> bool {
+        self.should_store_archive || self.ranges.iter().any(|ranges| !ranges.is_empty())
+    }
 }
 
 /// The encoding of [`ByteRanges`]. That of the library panics on an empty or reversed range.

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -13,6 +13,7 @@ use axum::body::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::program::ProgramSpec;
@@ -23,7 +24,7 @@ use understudy_results::{
 use understudy_supervisor::{ExportDelay, SnapshotPort};
 
 use super::{ArchiveSink, LocalResults};
-use crate::disk::{FILE_TIMEOUT, start_file_operation};
+use crate::disk::FILE_TIMEOUT;
 
 /// The time for which an export waits for a running step, which may be writing a file. The program is then
 /// aborted, whatever its own hang timeout.
@@ -32,6 +33,18 @@ pub(super) const FINAL_STEP_TIMEOUT: Duration =
 
 /// The bound on the frames between a process and its reader. Beyond it the process waits.
 const MAX_QUEUED_FRAME_COUNT: usize = 4;
+
+/// The bound on the processes that export at once. A further export waits for its turn.
+const MAX_EXPORT_THREAD_COUNT: usize = 1024;
+
+/// Only its blocking pool is used. That of file operations refuses work at its bound, which would lose the files.
+static EXPORT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(MAX_EXPORT_THREAD_COUNT)
+        .thread_name("agent-export")
+        .build()
+        .expect("a runtime without drivers acquires no resource")
+});
 
 /// The parts of an archive. An error ends them.
 pub(crate) type Frames = BoxStream<'static, anyhow::Result<Bytes>>;
@@ -86,10 +99,11 @@ fn stream_process(
     report_delay: impl Fn(ExportDelay) + Send + 'static,
 ) -> Frames {
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
-    let export = start_file_operation(Arc::default(), move |_| {
+    let export = EXPORT_THREADS.spawn_blocking(move || {
         let _permit = permit;
         snapshots.export_archive(FrameSender(sender), report_delay)
     });
+    let export = async { anyhow::Ok(export.await??) };
     let frames = stream::poll_fn(move |context| receiver.poll_recv(context));
     frames.map(Ok).chain(stream::once(export).map_ok(|()| Bytes::new())).boxed()
 }

@@ -12,7 +12,7 @@ use std::io;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -58,6 +58,8 @@ pub(crate) struct LocalResults {
     pub unsettled_ids: Mutex<HashSet<MatchId>>,
     /// The end records of former members, until their copies have them. The arbiter may lose them at any time.
     pub unwritten_ends: Mutex<HashMap<MatchId, MatchRecord>>,
+    /// When each host has last failed to take a copy. It has at most one entry for each host.
+    pub copy_failure_times: Mutex<HashMap<String, Instant>>,
 }
 
 impl LocalResults {
@@ -71,6 +73,7 @@ impl LocalResults {
             request_notification: Notify::new(),
             unsettled_ids: Mutex::default(),
             unwritten_ends: Mutex::default(),
+            copy_failure_times: Mutex::default(),
         };
         for copy in results.store.list_copies() {
             results.request_reconciliation(copy.get_id());

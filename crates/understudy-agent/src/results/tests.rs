@@ -81,6 +81,36 @@ async fn a_final_export_outlasts_a_pause_of_a_day_which_delays_nothing_else() {
     assert_saved_score(&paused_copy);
 }
 
+/// It takes all threads for file operations, so it runs in a process of its own.
+#[tokio::test]
+async fn a_final_export_keeps_its_files_while_all_file_operations_wait_for_a_disk() {
+    const CHILD_VARIABLE: &str = "UNDERSTUDY_TEST_OWNS_FILE_THREADS";
+    if std::env::var_os(CHILD_VARIABLE).is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", std::thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1");
+        let output = command.output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+        return;
+    }
+    let (_directory, results) = open_results();
+    let (copy, (_runner, port)) =
+        (results.store.open_copy(MatchId(1)), run_script(": > /tmp/score"));
+    let mut senders = Vec::new();
+    // Only a refused operation is complete at once.
+    while let (sender, receiver) = std::sync::mpsc::channel::<()>()
+        && start_file_operation(Arc::default(), move |_| receiver.recv()).now_or_never().is_none()
+    {
+        senders.push(sender);
+    }
+    let _export = tokio::spawn(results.export_files(copy, ReplicaId(3), [0; 2], port));
+    timeout(TIMEOUT, results.exports.wait_for_exports(MatchId(1))).await.unwrap();
+    assert_eq!(results.exports.find_error(MatchId(1)), None);
+    let digest = results.exports.list_exports(MatchId(1)).remove(0).digest.unwrap();
+    let frames = results.exports.repeat_export(MatchId(1), &digest).await.unwrap();
+    let parts: Vec<_> = futures_util::TryStreamExt::try_collect(frames).await.unwrap();
+    assert_eq!(parts.concat().len() as u64, digest.length);
+}
+
 #[tokio::test]
 async fn the_export_of_a_dead_process_fails_with_a_reason() {
     let (_directory, results) = open_results();

@@ -8,15 +8,18 @@
 //! Any agent can run it at any time, and several at once, since an order only adds bytes that never change.
 
 mod survey;
+mod votes;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Instant;
 
 use futures_util::future::join_all;
 use understudy_protocol::records::{HostIdentity, MatchRecord, Separation};
 
-pub use self::survey::Survey;
+pub use self::survey::{Survey, list_archive_sources};
 use self::survey::{create_ranges, has_archive};
-use crate::{Inventory, MAX_READ_BYTES, Order, Stream};
+use crate::{Archive, CopyReport, Inventory, MAX_READ_BYTES, Order, Stream};
 
 /// The number of hosts other than the holders that may fail to take a copy before an attempt ends.
 const MAX_FAILED_CANDIDATE_COUNT: usize = 5;
@@ -26,7 +29,7 @@ const MAX_FAILED_CANDIDATE_COUNT: usize = 5;
 const MIN_QUORUM: usize = 2;
 
 /// The commit quorum of three or four members.
-const MAX_QUORUM: usize = 3;
+pub const MAX_QUORUM: usize = 3;
 
 /// Why a host has sent no inventory.
 #[derive(Debug, Clone)]
@@ -48,6 +51,8 @@ pub struct Candidate {
     pub is_degraded: bool,
     /// Whether it is being drained.
     pub is_draining: bool,
+    /// When it has last failed to take a copy, if that is recent. Attempts thus rotate through the failing hosts.
+    pub failed_at: Option<Instant>,
 }
 
 /// The hosts of a cluster, as one match sees them.
@@ -112,7 +117,8 @@ pub fn list_holders(record: &MatchRecord) -> impl Iterator<Item = &String> + Clo
 /// Makes one attempt to achieve the goal of `task`. The survey shows how far it has come.
 pub async fn reconcile_copies(cluster: &impl Cluster, task: Task<'_>) -> Survey {
     let survey = Survey::new(&task);
-    let mut attempt = Attempt { cluster, goal: task.goal, survey, candidates: None };
+    let mut attempt =
+        Attempt { cluster, goal: task.goal, survey, candidates: None, lacks_quorum: false };
     attempt.query_hosts(task.first_hosts).await;
     if attempt.survey.is_export_running() && attempt.includes_files() {
         return attempt.survey;
@@ -125,9 +131,11 @@ pub async fn reconcile_copies(cluster: &impl Cluster, task: Task<'_>) -> Survey 
     attempt.survey.record_queried_lengths(attempt.candidates.is_some());
     // The second pass replaces copies whose hashes the first has shown to differ.
     for _ in 0..2 {
+        attempt.survey.record_stream_vote();
         let order = attempt.create_order();
         attempt.copy_parts(&order).await;
         attempt.survey.has_reached_quorum = attempt.count_copies(&order) >= attempt.survey.quorum;
+        attempt.lacks_quorum = !attempt.survey.has_reached_quorum;
         if !attempt
             .survey
             .list_inventories()
@@ -145,6 +153,8 @@ struct Attempt<'a, C> {
     goal: Goal<'a>,
     survey: Survey,
     candidates: Option<Vec<Candidate>>,
+    /// Whether the first pass has left fewer copies than a quorum.
+    lacks_quorum: bool,
 }
 
 impl<C: Cluster> Attempt<'_, C> {
@@ -206,6 +216,8 @@ impl<C: Cluster> Attempt<'_, C> {
                 (Goal::ServeStream(stream, offset, _), Some(manifest)) => {
                     offset.saturating_add(MAX_READ_BYTES) >= manifest.lengths[stream as usize]
                 }
+                // A host that has more extends the manifest in a run of its own.
+                (Goal::Replicate, Some(_)) => false,
                 _ => true,
             },
             Some(_) => survey.find_final_lengths().is_none(),
@@ -227,8 +239,9 @@ impl<C: Cluster> Attempt<'_, C> {
         let survey = &self.survey;
         let archive = survey.find_archive();
         let is_archive_saved = archive.as_ref().is_some_and(|it| survey.is_archive_saved(it));
-        let needs_manifest =
-            survey.get_manifest().is_none() && !archive.as_ref().is_some_and(|it| it.is_imported);
+        let needs_manifest = archive.as_ref().map_or(survey.get_manifest().is_none(), |it| {
+            !it.is_imported && !survey.is_archive_recorded(it)
+        });
         let ranges = Stream::ALL.map(|stream| {
             let start = match self.goal {
                 Goal::ServeStream(other, ..) if other != stream => u64::MAX,
@@ -275,11 +288,11 @@ impl<C: Cluster> Attempt<'_, C> {
     }
 
     fn address_order(&self, host: &str, order: &Order) -> (String, Order) {
-        // A copy that differs is deleted only if the right one can replace it.
         let is_replaced = |stream| {
             let compare_hash = |inventory| self.survey.compare_hash(inventory, stream);
             self.survey.find_inventory(host).and_then(compare_hash) == Some(false)
                 && self.survey.list_inventories().any(|(_, it)| compare_hash(it) == Some(true))
+                && self.survey.allows_replacement(stream, self.lacks_quorum)
         };
         (host.into(), Order { discarded_streams: Stream::ALL.map(is_replaced), ..order.clone() })
     }
@@ -304,7 +317,10 @@ impl<C: Cluster> Attempt<'_, C> {
     }
 
     fn has_copy(&self, host: &str, inventory: &Inventory, order: &Order) -> bool {
-        self.is_eligible(host, inventory.is_draining) && self.is_fulfilled(inventory, order)
+        // The disk of an unusable host may fail its next read.
+        !(inventory.is_unusable && self.goal == Goal::Replicate)
+            && self.is_eligible(host, inventory.is_draining)
+            && self.is_fulfilled(inventory, order)
     }
 
     fn count_copies(&self, order: &Order) -> usize {
@@ -312,7 +328,7 @@ impl<C: Cluster> Attempt<'_, C> {
     }
 
     async fn copy_parts(&mut self, order: &Order) {
-        if order.ranges.iter().all(|ranges| ranges.is_empty()) && !order.should_store_archive {
+        if !order.has_work() {
             return;
         }
         // Only a drain reads back a copy that is known to be whole.
@@ -351,7 +367,7 @@ impl<C: Cluster> Attempt<'_, C> {
             });
             // A draining host is the last resort, as in the shutdown of a whole cluster.
             let best = candidates.iter().enumerate().min_by_key(|(_, it)| {
-                (it.is_draining, it.is_degraded, Reverse(find_separation(&it.host)))
+                (it.is_draining, it.is_degraded, it.failed_at, Reverse(find_separation(&it.host)))
             });
             let Some((index, _)) = best.filter(|_| !self.has_enough_copies(order, &copy_hosts))
             else {
@@ -377,13 +393,9 @@ impl<C: Cluster> Attempt<'_, C> {
         hosts.filter(has_copy).collect()
     }
 
-    /// Returns the number of copies to aim for. A match that ends during a repair has fewer members than it has asked for.
     fn get_target_count(&self) -> usize {
-        let record = &self.survey.record;
         match self.goal {
-            Goal::Replicate if record.end.is_some() => {
-                record.descriptor.get_copy_count().min(MAX_QUORUM).max(self.survey.quorum)
-            }
+            Goal::Replicate if self.survey.record.end.is_some() => self.survey.get_target_count(),
             _ => self.survey.quorum,
         }
     }
@@ -423,8 +435,13 @@ impl Inventory {
     /// Returns whether the host has any bytes of the match.
     pub fn has_part(&self) -> bool {
         self.streams.iter().any(|stream| !stream.stored.is_empty())
-            || !self.archives.is_empty()
+            || self.list_all_archives().next().is_some()
             || !self.exports.is_empty()
+    }
+
+    /// Returns the intact archives and the damaged ones.
+    fn list_all_archives(&self) -> impl Iterator<Item = &Archive> {
+        self.archives.iter().chain(self.damaged_archives.iter().map(|it| &it.archive))
     }
 
     /// Returns whether the disk of the host has synced all that `order` asks for.
@@ -457,6 +474,34 @@ impl Survey {
                 && Stream::ALL.iter().all(|it| self.compare_hash(inventory, *it) != Some(false))
         };
         self.list_inventories().filter(|(_, inventory)| is_complete(inventory)).collect()
+    }
+
+    /// Returns the number of copies that an ended match should have. One that ends during a repair has fewer
+    /// members than it has asked for.
+    fn get_target_count(&self) -> usize {
+        let member_count = self.record.list_members().count();
+        self.record.descriptor.get_copy_count().max(member_count).min(MAX_QUORUM).max(self.quorum)
+    }
+
+    /// Returns where the results of an ended match are. Unless `is_complete` is set, it names the failed hosts.
+    pub fn create_report(&self, is_complete: bool) -> CopyReport {
+        let copies = self.list_complete_hosts(None).into_iter().filter(|(_, it)| !it.is_unusable);
+        let has_available_part =
+            self.find_archive().is_some_and(|it| self.is_archive_available(&it))
+                || Stream::ALL.iter().any(|stream| !self.list_available_ranges(*stream).is_empty());
+        let has_failed = |host: &&String| match self.find_answer(host) {
+            Some(Ok(inventory)) => inventory.fault.is_some() || inventory.is_unusable,
+            Some(Err(error)) => !error.is_permanent,
+            None => true,
+        };
+        let hosts = list_holders(&self.record).chain(self.answers.iter().map(|(host, _)| host));
+        let awaited_hosts: BTreeSet<_> =
+            hosts.filter(|it| !is_complete && has_failed(it)).collect();
+        CopyReport {
+            copy_hosts: copies.map(|(host, _)| host.clone()).collect(),
+            target_count: if has_available_part { self.get_target_count() } else { 0 },
+            awaited_hosts: awaited_hosts.into_iter().cloned().collect(),
+        }
     }
 
     /// Returns whether a quorum has synced all parts of the goal that existed when the hosts were first asked.

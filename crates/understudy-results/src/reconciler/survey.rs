@@ -1,12 +1,8 @@
 //! What follows from the inventories of some hosts: which results exist, which are saved, and who lacks what.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
-use understudy_protocol::ids::ReplicaId;
-use understudy_protocol::records::{
-    MatchEnd, MatchOutcome, MatchRecord, ResultDigest, ResultManifest,
-};
+use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, ResultManifest};
 
 use super::{HostError, MIN_QUORUM, Task, list_holders};
 use crate::{Archive, ArchiveOrigin, ByteRanges, Export, Inventory, Stream};
@@ -27,6 +23,8 @@ pub struct Survey {
     /// The lengths of the streams of a running match in the first answers. A host may fail to send a second one.
     queried_lengths: [u64; 2],
     has_served_lengths: bool,
+    /// Present if the streams of the members have differed, and true if a majority has decided between them.
+    pub(super) stream_vote: Option<bool>,
 }
 
 impl Survey {
@@ -41,6 +39,7 @@ impl Survey {
             has_reached_quorum: false,
             queried_lengths: [0; 2],
             has_served_lengths: false,
+            stream_vote: None,
         }
     }
 
@@ -101,7 +100,7 @@ impl Survey {
         self.answers.iter().filter_map(|(name, answer)| Some((name, answer.as_ref().ok()?)))
     }
 
-    fn get_end(&self) -> Option<&MatchEnd> {
+    pub(super) fn get_end(&self) -> Option<&MatchEnd> {
         self.record.end.as_ref()
     }
 
@@ -120,7 +119,7 @@ impl Survey {
     }
 
     /// Returns whether files of `origin` on `host` are those of the recorded end.
-    fn is_final_origin(&self, host: &str, origin: ArchiveOrigin) -> bool {
+    pub(super) fn is_final_origin(&self, host: &str, origin: ArchiveOrigin) -> bool {
         match origin {
             _ if self.get_end().is_none_or(|end| end.outcome == MatchOutcome::Lost) => false,
             ArchiveOrigin::Replica(replica) => self.record.has_final_files(replica),
@@ -129,73 +128,11 @@ impl Survey {
         }
     }
 
-    fn list_final_exports(&self) -> impl Iterator<Item = &Export> {
+    pub(super) fn list_final_exports(&self) -> impl Iterator<Item = &Export> {
         self.list_inventories().flat_map(|(host, inventory)| {
             let exports = inventory.exports.iter();
             exports.filter(|it| self.is_final_origin(host, ArchiveOrigin::Replica(it.replica)))
         })
-    }
-
-    /// Returns the final files. Without a manifest, it is the archive that the most members have exported,
-    /// then that of the final replica, and then the one that the most disks have.
-    pub fn find_archive(&self) -> Option<Archive> {
-        if let Some(ResultManifest { lengths, files: Ok(digest), .. }) = self.get_manifest() {
-            let (origin, digest) = (ArchiveOrigin::Copy, digest.clone());
-            return Some(Archive { origin, stream_lengths: *lengths, digest, is_imported: false });
-        }
-        let stored_archives = self.list_inventories().flat_map(|(host, inventory)| {
-            inventory.archives.iter().filter(|it| self.is_final_origin(host, it.origin)).cloned()
-        });
-        let exported_archives = self.list_final_exports().filter_map(|export| {
-            let (stream_lengths, digest) = (export.stream_lengths, export.digest.clone()?);
-            Some(Archive {
-                origin: ArchiveOrigin::Copy,
-                stream_lengths,
-                digest,
-                is_imported: false,
-            })
-        });
-        let final_replica = self.get_end().and_then(|end| end.final_replica);
-        let final_digest = final_replica.and_then(|it| self.list_exported_digests().remove(&it));
-        // An archive from a directory has lost the fractions of its modification times.
-        let archive = stored_archives.chain(exported_archives).min_by_key(|archive| {
-            let copy_count = self.list_archive_hosts(archive).count();
-            let vote_count = self.count_exports(&archive.digest);
-            (
-                archive.origin == ArchiveOrigin::Directory,
-                std::cmp::Reverse((vote_count, final_digest == Some(&archive.digest), copy_count)),
-            )
-        })?;
-        Some(Archive { origin: ArchiveOrigin::Copy, ..archive })
-    }
-
-    /// Returns the digest of the final files of each member that has exported them.
-    fn list_exported_digests(&self) -> HashMap<ReplicaId, &ResultDigest> {
-        let archives = self.list_inventories().flat_map(|(_, inventory)| &inventory.archives);
-        let stored = archives.filter_map(|archive| match archive.origin {
-            ArchiveOrigin::Replica(replica) if !archive.is_imported => {
-                Some((replica, &archive.digest))
-            }
-            _ => None,
-        });
-        let unstored =
-            self.list_final_exports().filter_map(|it| Some((it.replica, it.digest.as_ref()?)));
-        stored
-            .chain(unstored)
-            .filter(|(replica, _)| self.record.has_final_files(*replica))
-            .collect()
-    }
-
-    fn count_exports(&self, digest: &ResultDigest) -> usize {
-        self.list_exported_digests().into_values().filter(|it| *it == digest).count()
-    }
-
-    /// Returns `None` unless the members have exported different final files, and otherwise whether more of
-    /// them agree on the chosen ones than on any others.
-    pub fn compare_exports(&self) -> Option<bool> {
-        let chosen = self.find_archive()?.digest;
-        let others = self.list_exported_digests().into_values().filter(|it| **it != chosen);
-        Some(self.count_exports(&chosen) > others.map(|it| self.count_exports(it)).max()?)
     }
 
     /// Returns the hosts whose disks have synced `archive`.
@@ -205,9 +142,25 @@ impl Survey {
         hosts.map(|(name, _)| name)
     }
 
-    /// Returns whether a disk or a process has `archive`.
+    /// Returns the hosts whose disks can supply any part of `archive`. Those with faults or damage come last.
+    pub fn list_archive_sources(&self, archive: &Archive) -> Vec<String> {
+        list_archive_sources(self.list_inventories(), archive)
+    }
+
+    /// Returns the first bytes of `archive` that no disk can supply.
+    pub fn find_archive_gap(&self, archive: &Archive) -> Option<Range<u64>> {
+        if self.list_archive_hosts(archive).next().is_some() {
+            return None;
+        }
+        let parts = self.list_inventories().flat_map(|(_, it)| &it.damaged_archives);
+        let parts = parts.filter(|it| it.archive.digest == archive.digest);
+        let ranges: ByteRanges = parts.flat_map(|it| it.readable.iter().cloned()).collect();
+        ranges.gaps(&(0..archive.digest.length.max(1))).next()
+    }
+
+    /// Returns whether the disks together, or a process, have `archive`.
     pub fn is_archive_available(&self, archive: &Archive) -> bool {
-        self.list_archive_hosts(archive).next().is_some()
+        self.find_archive_gap(archive).is_none()
             || self.list_final_exports().any(|it| it.digest.as_ref() == Some(&archive.digest))
     }
 
@@ -242,13 +195,6 @@ impl Survey {
         };
         let reasons: Option<Vec<_>> = list_holders(&self.record).map(describe_holder).collect();
         Some(reasons?.join("; ")).filter(|_| self.list_final_exports().next().is_none())
-    }
-
-    /// Returns whether two members have exported the final files, or an earlier release has stored them.
-    fn are_files_verified(&self) -> bool {
-        self.get_manifest().is_some_and(|it| it.files.is_ok() && !it.has_unverified_files)
-            || (self.find_archive())
-                .is_some_and(|it| it.is_imported || self.count_exports(&it.digest) >= 2)
     }
 
     /// Returns whether a host is about to have final files without help. Just after the end, that includes a
@@ -308,27 +254,6 @@ impl Survey {
         self.find_final_lengths().unwrap_or_else(|| self.find_longest_lengths())[stream as usize]
     }
 
-    /// Returns the hash that a whole copy of `stream` has. The host of the final replica decides it.
-    fn find_hash(&self, stream: Stream) -> Option<&String> {
-        let (index, length) = (stream as usize, self.find_final_lengths()?[stream as usize]);
-        let manifest = self.get_manifest().filter(|manifest| manifest.lengths[index] == length);
-        let final_replica = self.get_end()?.final_replica;
-        let final_member = self.record.list_members().find(|it| Some(it.replica) == final_replica);
-        let final_inventory =
-            final_member.and_then(|member| self.find_inventory(&member.host.name));
-        let inventories = final_inventory.into_iter().chain(self.list_inventories().map(|it| it.1));
-        let mut digests = inventories.filter_map(|it| it.streams[index].digest.as_ref());
-        (manifest.and_then(|manifest| manifest.hashes[index].as_ref()))
-            .or_else(|| Some(&digests.find(|digest| digest.length == length)?.hash))
-    }
-
-    /// Returns whether the copy of `stream` in `inventory` has the final hash, if both are known.
-    pub(super) fn compare_hash(&self, inventory: &Inventory, stream: Stream) -> Option<bool> {
-        let digest = inventory.streams[stream as usize].digest.as_ref()?;
-        (digest.length == self.get_length(stream))
-            .then_some(*self.find_hash(stream)? == digest.hash)
-    }
-
     /// Returns the hosts whose copies of `stream` are not known to differ from the final one.
     fn list_valid_copies(&self, stream: Stream) -> impl Iterator<Item = (&String, &Inventory)> {
         self.list_inventories().filter(move |(_, it)| self.compare_hash(it, stream) != Some(false))
@@ -383,14 +308,22 @@ impl Survey {
     /// Returns whether the final files may be served.
     pub fn is_archive_saved(&self, archive: &Archive) -> bool {
         archive.is_imported
-            || self.get_manifest().is_some_and(|manifest| manifest.files.is_ok())
+            || self.is_archive_recorded(archive)
             || self.list_archive_hosts(archive).count() >= self.quorum
+    }
+
+    /// Returns whether the manifest names `archive`.
+    pub(super) fn is_archive_recorded(&self, archive: &Archive) -> bool {
+        self.get_manifest().is_some_and(|manifest| manifest.files.as_ref() == Ok(&archive.digest))
     }
 
     /// Returns the manifest of the results, once they are final and saved. It extends a recorded one.
     pub fn create_manifest(&self) -> Option<ResultManifest> {
         let lengths = self.find_final_lengths()?;
         let files = match self.find_archive() {
+            Some(it) if !self.is_archive_recorded(&it) && !self.is_archive_available(&it) => {
+                return None;
+            }
             Some(archive) => Ok(archive.digest),
             None => Err(self.find_files_error()?),
         };
@@ -432,6 +365,17 @@ impl Survey {
         }
         (reasons, is_transient || self.listing_error.is_some())
     }
+}
+
+/// Returns those of `hosts` whose disks can supply any part of `archive`. Those with faults or damage come last.
+pub fn list_archive_sources<'a>(
+    hosts: impl Iterator<Item = (&'a String, &'a Inventory)>,
+    archive: &Archive,
+) -> Vec<String> {
+    let has_part = |it: &Inventory| it.list_all_archives().any(|it| it.digest == archive.digest);
+    let mut hosts: Vec<_> = hosts.filter(|(_, inventory)| has_part(inventory)).collect();
+    hosts.sort_by_key(|(_, it)| (!has_archive(it, archive), it.fault.is_some()));
+    hosts.into_iter().map(|(name, _)| name.clone()).collect()
 }
 
 pub(super) fn has_archive(inventory: &Inventory, archive: &Archive) -> bool {

@@ -9,12 +9,14 @@ use tempfile::NamedTempFile;
 use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::records::ResultDigest;
 
+use super::MatchCopy;
 use super::chunk::{ChunkKey, HEADER_BYTES, MAX_PAYLOAD_BYTES, create_damage_error, read_span};
 use super::directory::{Directory, parse_identifier};
-use super::{MAX_READ_BYTES, MatchCopy};
-use crate::{Archive, ArchiveOrigin};
+use crate::{Archive, ArchiveOrigin, ByteRanges};
 
 const KIND: &str = "files";
+/// Ends the name of an archive in which a chunk has not matched its hash.
+const DAMAGE_EXTENSION: &str = "damaged";
 const ENCODED_CHUNK_BYTES: u64 = (HEADER_BYTES + MAX_PAYLOAD_BYTES) as u64;
 
 /// Computes the [`ResultDigest`] of the bytes that are written to it.
@@ -39,15 +41,28 @@ impl Write for DigestWriter {
 }
 
 /// An archive on the disk. Its name is `files.ID.ORIGIN.IS_IMPORTED.CONSOLE_LENGTH.RECORDING_LENGTH.LENGTH.HASH`.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub(super) struct ArchiveFile {
-    id: u64,
+    pub id: u64,
     pub archive: Archive,
+    /// Whether its name has [`DAMAGE_EXTENSION`], or is about to get it.
+    pub is_marked: bool,
+    /// The chunks whose latest read has failed.
+    pub damaged_ranges: ByteRanges,
 }
 
 impl ArchiveFile {
+    fn new(id: u64, archive: Archive) -> Self {
+        Self { id, archive, is_marked: false, damaged_ranges: ByteRanges::new() }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        !self.is_marked && self.damaged_ranges.is_empty()
+    }
+
     pub fn parse_name(name: &str) -> Option<Self> {
-        let parts: Vec<_> = name.split('.').collect();
+        let mut parts: Vec<_> = name.split('.').collect();
+        let is_marked = parts.pop_if(|part| *part == DAMAGE_EXTENSION).is_some();
         let [KIND, id, origin, is_imported, console_length, recording_length, length, hash] =
             parts[..]
         else {
@@ -63,7 +78,7 @@ impl ArchiveFile {
             digest: ResultDigest { length: length.parse().ok()?, hash: hash.into() },
             is_imported: is_imported == "1",
         };
-        Some(Self { id: parse_identifier(id)?, archive })
+        Some(Self { is_marked, ..Self::new(parse_identifier(id)?, archive) })
     }
 
     pub fn get_path(&self, directory: &Directory) -> PathBuf {
@@ -85,30 +100,36 @@ impl ArchiveFile {
         ))
     }
 
-    /// Returns the verified bytes from `offset` to the end of a chunk, and at most [`MAX_READ_BYTES`].
-    pub fn read_bytes(&self, directory: &Directory, offset: u64) -> io::Result<Vec<u8>> {
-        let (payload_bytes, length) = (MAX_PAYLOAD_BYTES as u64, self.archive.digest.length);
-        if offset >= length {
-            return Ok(Vec::new());
-        }
-        let first_index = offset / payload_bytes;
-        let end_index =
-            length.div_ceil(payload_bytes).min(first_index + MAX_READ_BYTES / payload_bytes);
-        let end = length.min(end_index * payload_bytes);
-        let positions = first_index * ENCODED_CHUNK_BYTES..end + end_index * HEADER_BYTES as u64;
-        let span = read_span(&File::open(self.get_path(directory))?, positions)?;
-        let key = ChunkKey::new(directory.match_id, KIND, self.id);
-        let (mut bytes, mut rest) = (Vec::with_capacity((end - offset) as usize), &span[..]);
-        while let next_offset = offset + bytes.len() as u64
-            && next_offset < end
-        {
-            let chunk = (key.decode_chunk(rest))
-                .filter(|chunk| chunk.get_range().contains(&next_offset))
-                .ok_or_else(|| create_damage_error("archive", next_offset))?;
-            bytes.extend_from_slice(&chunk.payload[(next_offset - chunk.offset) as usize..]);
-            rest = &rest[chunk.get_encoded_length()..];
-        }
-        Ok(bytes)
+    fn get_marked_path(&self, directory: &Directory) -> PathBuf {
+        self.get_path(directory).with_added_extension(DAMAGE_EXTENSION)
+    }
+
+    /// Keeps a later run of the agent from counting the archive. If this fails, that run finds the damage again.
+    pub fn mark_as_damaged(&self, directory: &Directory) {
+        let _ = fs::rename(self.get_path(directory), self.get_marked_path(directory));
+    }
+
+    pub fn is_present(&self, directory: &Directory) -> bool {
+        self.get_path(directory).exists() || self.get_marked_path(directory).exists()
+    }
+
+    /// Opens the file under either name, since another thread may be renaming it.
+    pub fn open_file(&self, directory: &Directory) -> io::Result<File> {
+        File::open(self.get_path(directory)).or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => File::open(self.get_marked_path(directory)),
+            _ => Err(error),
+        })
+    }
+
+    /// Returns the verified payload of the chunk that begins at `offset`.
+    pub fn read_chunk(&self, directory: &Directory, offset: u64) -> io::Result<Vec<u8>> {
+        let end = self.archive.digest.length.min(offset + MAX_PAYLOAD_BYTES as u64);
+        let position = offset / MAX_PAYLOAD_BYTES as u64 * ENCODED_CHUNK_BYTES;
+        let positions = position..position + HEADER_BYTES as u64 + (end - offset);
+        let span = read_span(&self.open_file(directory)?, positions)?;
+        let chunk = ChunkKey::new(directory.match_id, KIND, self.id).decode_chunk(&span);
+        let chunk = chunk.filter(|chunk| chunk.get_range() == (offset..end));
+        Ok(chunk.ok_or_else(|| create_damage_error("archive", offset))?.payload.to_vec())
     }
 }
 
@@ -150,12 +171,11 @@ impl<'a> ArchiveWriter<'a> {
         assert_eq!(self.offset, archive.digest.length);
         report_sync();
         self.file.as_file().sync_data()?;
-        let (archive_file, directory) =
-            (ArchiveFile { id: self.id, archive }, &self.copy.directory);
+        let (archive_file, directory) = (ArchiveFile::new(self.id, archive), &self.copy.directory);
         let path = archive_file.get_path(directory);
         self.file.persist(&path)?;
         directory.sync_entries().inspect_err(|_| drop(fs::remove_file(&path)))?;
-        self.copy.add_archive(archive_file);
+        self.copy.archives.add_file(archive_file);
         Ok(())
     }
 }

@@ -8,6 +8,8 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
 use understudy_protocol::ids::MatchId;
 
 /// It ends with the version of the format.
@@ -99,6 +101,16 @@ pub(super) fn read_span(file: &File, span: Range<u64>) -> io::Result<Vec<u8>> {
     }
     bytes.truncate(length);
     Ok(bytes)
+}
+
+/// Makes the next reads of the synced parts of `file` come from the disk.
+pub(super) fn drop_cached_pages(file: &File) -> io::Result<()> {
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// Returns whether `error` is a lack of descriptors or of memory, which says nothing about the stored bytes.
+pub(super) fn is_resource_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 pub(super) fn create_damage_error(kind: &str, offset: u64) -> io::Error {

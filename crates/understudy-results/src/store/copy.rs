@@ -11,13 +11,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::ResultDigest;
+use understudy_protocol::records::{MatchRecord, ResultDigest, StoredRecord};
 
-use super::archive::{ArchiveFile, ArchiveWriter};
+use super::archive::ArchiveWriter;
+use super::archive_set::ArchiveSet;
+use super::chunk::is_resource_shortage;
 use super::directory::{Directory, NAME_FILE_NAME, is_absence, list_file_names, remove_directory};
 use super::import::import_directory;
 use super::stream::StreamCopy;
-use crate::{Archive, Inventory, Order, Stream};
+use crate::{Inventory, Order, Stream};
 
 const RECORD_FILE_NAME: &str = "record";
 
@@ -28,7 +30,7 @@ pub struct MatchCopy {
     /// The directory of the match in earlier releases.
     legacy_path: PathBuf,
     pub(super) streams: [StreamCopy; 2],
-    archives: Mutex<Vec<ArchiveFile>>,
+    pub(super) archives: ArchiveSet,
     /// Locked while the archives are listed and the legacy directory is imported.
     load_lock: Mutex<()>,
     is_loaded: AtomicBool,
@@ -39,6 +41,7 @@ pub struct MatchCopy {
     needs_archive_check: AtomicBool,
     needs_repair: AtomicBool,
     is_removed: AtomicBool,
+    has_ended: AtomicBool,
 }
 
 impl MatchCopy {
@@ -53,9 +56,9 @@ impl MatchCopy {
         Self {
             streams: Stream::ALL
                 .map(|it| StreamCopy::new(it, directory.clone(), total_bytes.clone(), is_stored)),
+            archives: ArchiveSet::new(directory.clone()),
             directory,
             legacy_path,
-            archives: Mutex::default(),
             load_lock: Mutex::default(),
             is_loaded: AtomicBool::new(!is_stored),
             is_queued: AtomicBool::default(),
@@ -63,6 +66,7 @@ impl MatchCopy {
             needs_archive_check: AtomicBool::new(is_stored),
             needs_repair: AtomicBool::default(),
             is_removed: AtomicBool::default(),
+            has_ended: AtomicBool::default(),
         }
     }
 
@@ -81,8 +85,13 @@ impl MatchCopy {
         self.directory.match_name.get_or_init(|| name.into());
     }
 
-    /// Returns the texts that the disk has for the name. A power loss can leave any bytes there.
+    /// Returns the texts that the disk has for the name. Only that of the end record has a hash, and a
+    /// power loss can leave any bytes in the others.
     pub fn read_stored_names(&self) -> io::Result<Vec<String>> {
+        let bytes = self.read_record().ok().flatten();
+        if let Some(record) = bytes.and_then(|bytes| MatchRecord::decode_record(&bytes).ok()) {
+            return Ok(vec![record.descriptor.name]);
+        }
         let paths = [
             self.directory.path.join(NAME_FILE_NAME),
             self.legacy_path.join("ended"),
@@ -101,7 +110,7 @@ impl MatchCopy {
         file.write_all(&[blake3::hash(bytes).as_bytes(), bytes].concat())?;
         file.as_file().sync_data()?;
         file.persist(self.directory.path.join(RECORD_FILE_NAME))?;
-        Ok(())
+        self.directory.sync_entries()
     }
 
     /// Returns the bytes of the latest [`Self::write_record`], if they are intact.
@@ -114,6 +123,11 @@ impl MatchCopy {
         Ok(parts
             .filter(|(hash, bytes)| blake3::hash(bytes) == **hash)
             .map(|(_, bytes)| bytes.into()))
+    }
+
+    /// Notes that the match has ended, and returns whether this is the first such call.
+    pub fn record_end(&self) -> bool {
+        !self.has_ended.swap(true, Relaxed)
     }
 
     /// Returns whether a write, a sync or a read has failed since the previous call.
@@ -164,19 +178,18 @@ impl MatchCopy {
     /// Brings the inventory up to date with the disk. The first call imports what an earlier release has stored.
     pub fn load_inventory(&self, report_progress: &dyn Fn()) -> io::Result<()> {
         let [first, second] = self.streams.each_ref().map(|stream| {
-            stream.check_files();
+            if !stream.check_files() {
+                self.request_repair();
+            }
             stream.scan_files(report_progress)
         });
         let _guard = self.load_lock.lock();
-        let known_files = self.archives.lock().clone();
-        let absent_files = known_files.iter().filter(|it| !it.get_path(&self.directory).exists());
-        absent_files.for_each(|file| self.forget_archive(file));
+        if self.archives.forget_absent_files() {
+            self.is_loaded.store(false, Relaxed);
+            self.request_repair();
+        }
         if !self.is_loaded.load(Relaxed) {
-            let names = list_file_names(&self.directory.path)?;
-            names
-                .iter()
-                .filter_map(|name| ArchiveFile::parse_name(name))
-                .for_each(|it| self.add_archive(it));
+            self.archives.load_files()?;
             import_directory(self, &self.legacy_path, report_progress)?;
             self.is_loaded.store(true, Relaxed);
         }
@@ -185,9 +198,11 @@ impl MatchCopy {
 
     /// Returns the part of the inventory that the store knows.
     pub fn get_inventory(&self) -> Inventory {
+        let (archives, damaged_archives) = self.archives.list_archives();
         Inventory {
             streams: self.streams.each_ref().map(StreamCopy::get_inventory),
-            archives: self.archives.lock().iter().map(|file| file.archive.clone()).collect(),
+            archives,
+            damaged_archives,
             is_partial: !self.is_loaded.load(Relaxed)
                 || self.streams.iter().any(StreamCopy::needs_scan),
             ..Inventory::default()
@@ -253,7 +268,11 @@ impl MatchCopy {
     /// Returns verified bytes from the start of `range` up to the first gap, and at most
     /// [`MAX_READ_BYTES`](super::MAX_READ_BYTES). A damaged chunk is an error, and then a gap.
     pub fn read_bytes(&self, stream: Stream, range: Range<u64>) -> io::Result<Vec<u8>> {
-        self.streams[stream as usize].read_bytes(range).inspect_err(|_| self.record_damage())
+        self.streams[stream as usize].read_bytes(range).inspect_err(|error| {
+            if !is_resource_shortage(error) {
+                self.record_damage();
+            }
+        })
     }
 
     /// Computes the digests that `order` asks for, and verifies the archives if it asks for that or a read has failed.
@@ -263,15 +282,36 @@ impl MatchCopy {
         {
             result = result.and(stream.update_digest(length, order.should_verify, report_progress));
         }
-        if self.needs_archive_check.swap(false, Relaxed) || order.should_verify {
-            for Archive { digest, .. } in self.get_inventory().archives {
-                for offset in (0..digest.length).step_by(super::MAX_READ_BYTES as usize) {
-                    self.read_archive(&digest, offset)?;
-                    report_progress();
+        let report_progress = &|_| report_progress();
+        if !self.needs_archive_check.swap(false, Relaxed) && !order.should_verify {
+            return result.and(self.archives.retry_failed_reads(report_progress));
+        }
+        let report_damage = &|| {
+            self.streams.iter().for_each(StreamCopy::request_scan);
+            self.request_repair();
+        };
+        let archive_result = self.archives.verify_files(report_damage, report_progress);
+        self.needs_archive_check.fetch_or(archive_result.is_err(), Relaxed);
+        result.and(archive_result)
+    }
+
+    /// Reads all synced bytes from the disk, and requests a repair if any are damaged or missing. It calls
+    /// `report_progress` with the length of each read.
+    pub fn scrub_copy(&self, report_progress: &dyn Fn(u64)) -> io::Result<()> {
+        self.load_inventory(&|| report_progress(0)).inspect_err(|_| self.record_damage())?;
+        for (stream, inventory) in Stream::ALL.into_iter().zip(self.get_inventory().streams) {
+            self.streams[stream as usize].drop_cached_files();
+            for mut range in inventory.synced {
+                while let byte_count @ 1.. = self.read_bytes(stream, range.clone())?.len() as u64 {
+                    range.start += byte_count;
+                    report_progress(byte_count);
                 }
             }
         }
-        result
+        if self.read_record()?.is_none() && self.directory.path.join(RECORD_FILE_NAME).exists() {
+            self.request_repair();
+        }
+        self.archives.verify_files(&|| self.record_damage(), report_progress)
     }
 
     /// A disk that has damaged one chunk may have damaged others, so the repair reads them all.
@@ -286,45 +326,44 @@ impl MatchCopy {
         self.streams[stream as usize].discard_stream()
     }
 
+    /// Replaces the bytes of `stream` with the content of `source`, unless that differs from `expected`.
+    pub fn replace_stream(
+        &self,
+        stream: Stream,
+        source: &File,
+        expected: &ResultDigest,
+        report_progress: &dyn Fn(),
+    ) -> io::Result<()> {
+        self.streams[stream as usize].replace_stream(source, expected, report_progress)
+    }
+
+    /// Fails unless the disk has `byte_count` free bytes. A copy that cannot fit would otherwise fill it.
+    pub fn require_space(&self, byte_count: u64) -> io::Result<()> {
+        match self.directory.measure_space() {
+            Some((free_bytes, _)) if free_bytes < byte_count => Err(io::Error::new(
+                io::ErrorKind::StorageFull,
+                format!(
+                    "No space left on device: {byte_count} bytes are needed, and {free_bytes} are free"
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Starts an archive.
     pub fn create_archive(&self) -> io::Result<ArchiveWriter<'_>> {
         ArchiveWriter::new(self, &self.directory)
     }
 
-    pub(super) fn add_archive(&self, file: ArchiveFile) {
-        let mut archives = self.archives.lock();
-        if !archives.contains(&file) {
-            archives.push(file);
-        }
-    }
-
-    fn forget_archive(&self, file: &ArchiveFile) {
-        self.archives.lock().retain(|other| other != file);
-        self.is_loaded.store(false, Relaxed);
-        self.request_repair();
-    }
-
-    /// Returns whether the disk has synced the archive with `digest`.
+    /// Returns whether the disk has synced the archive with `digest`, and no read has found it damaged.
     pub fn has_archive(&self, digest: &ResultDigest) -> bool {
-        self.archives.lock().iter().any(|file| file.archive.digest == *digest)
+        self.archives.has_intact_archive(digest)
     }
 
-    /// Returns verified bytes of the archive with `digest` from `offset` on, and at most
-    /// [`MAX_READ_BYTES`](super::MAX_READ_BYTES). An archive that fails a read leaves the inventory.
+    /// Returns verified bytes of the archive with `digest` from `offset` up to the first damaged chunk, and at
+    /// most [`MAX_READ_BYTES`](super::MAX_READ_BYTES). It fails if the chunk at `offset` is damaged.
     pub fn read_archive(&self, digest: &ResultDigest, offset: u64) -> io::Result<Vec<u8>> {
-        let file = self.archives.lock().iter().find(|it| it.archive.digest == *digest).cloned();
-        let file =
-            file.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "it has no such archive"))?;
-        file.read_bytes(&self.directory, offset).inspect_err(|error| {
-            let path = file.get_path(&self.directory);
-            tracing::error!(path = %path.display(), %error, "cannot read an archive");
-            // Its other chunks may be the only ones, so it stays on the disk under a name that no load accepts.
-            if error.kind() == io::ErrorKind::InvalidData {
-                let _ = fs::rename(&path, path.with_added_extension("damaged"));
-            }
-            self.forget_archive(&file);
-            self.record_damage();
-        })
+        self.archives.read_bytes(digest, offset, &|| self.record_damage())
     }
 
     /// Returns a file without a name on the disk of the copy.

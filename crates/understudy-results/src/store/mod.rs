@@ -3,6 +3,7 @@
 //! An append only fills a buffer. One thread writes the buffers, and another syncs them.
 
 mod archive;
+mod archive_set;
 mod buffer;
 mod chunk;
 mod copy;
@@ -14,7 +15,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -97,7 +98,7 @@ impl Store {
         let create_copy = || {
             let [path, legacy_path] =
                 [&self.root, &self.legacy_root].map(|it| it.join(match_id.to_string()));
-            let directory = Directory { match_id, path, match_name: OnceLock::new() };
+            let directory = Directory::new(match_id, path);
             Arc::new(MatchCopy::new(directory, legacy_path, &self.buffered_byte_count, is_stored))
         };
         self.copies.write().entry(match_id).or_insert_with(create_copy).clone()

@@ -3,6 +3,8 @@
 mod import;
 mod reconciler;
 mod release_0_3_0;
+mod repairs;
+mod schedule;
 mod store;
 
 use std::io::Write;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use serde_json::json;
@@ -16,18 +17,19 @@ use understudy_results::{
     Stream, StreamEnd, Survey, Task, list_holders, reconcile_copies,
 };
 
-const LENGTH: u64 = 100;
+pub const LENGTH: u64 = 100;
 
 #[derive(Default, Clone)]
-struct Host {
-    inventory: Inventory,
-    is_down: bool,
-    has_failed_disk: bool,
+pub struct Host {
+    pub inventory: Inventory,
+    pub is_down: bool,
+    pub has_failed_disk: bool,
     /// Stands for console bytes that differ from those of the other hosts.
-    has_drifted: bool,
+    pub has_drifted: bool,
+    pub failed_at: Option<Instant>,
 }
 
-struct TestCluster(Mutex<BTreeMap<String, Host>>);
+pub struct TestCluster(pub Mutex<BTreeMap<String, Host>>);
 
 impl Cluster for TestCluster {
     async fn send_order(&self, name: &str, order: &Order) -> Result<Inventory, HostError> {
@@ -40,6 +42,9 @@ impl Cluster for TestCluster {
         }
         let stream = &mut host.inventory.streams[0];
         stream.saved_length = stream.saved_length.max(order.saved_lengths[0]);
+        if host.has_failed_disk && order.has_work() {
+            host.failed_at = Some(Instant::now());
+        }
         if !host.has_failed_disk {
             if order.discarded_streams[0] {
                 (stream.stored, stream.synced, host.has_drifted) = Default::default();
@@ -71,6 +76,7 @@ impl Cluster for TestCluster {
         let describe_host = |(name, host): (&String, &Host)| Candidate {
             host: create_identity(name),
             is_degraded: false,
+            failed_at: host.failed_at,
             accepts_copies: !host.is_down,
             is_draining: host.inventory.is_draining,
         };
@@ -79,7 +85,7 @@ impl Cluster for TestCluster {
 }
 
 impl TestCluster {
-    fn new(hosts: impl IntoIterator<Item = Host>) -> Self {
+    pub fn new(hosts: impl IntoIterator<Item = Host>) -> Self {
         Self(Mutex::new(
             hosts
                 .into_iter()
@@ -89,22 +95,33 @@ impl TestCluster {
         ))
     }
 
-    fn reconcile(&self, record: &MatchRecord, goal: Goal<'_>) -> Survey {
-        let (quorum, first_hosts) =
-            (record.list_members().count().min(3), list_holders(record).cloned().collect());
+    pub fn reconcile(&self, record: &MatchRecord, goal: Goal<'_>) -> Survey {
+        self.reconcile_from(0, record, goal)
+    }
+
+    /// Runs the reconciler on the holder with `first_index`, which asks itself first.
+    pub fn reconcile_from(
+        &self,
+        first_index: usize,
+        record: &MatchRecord,
+        goal: Goal<'_>,
+    ) -> Survey {
+        let (quorum, mut first_hosts) =
+            (record.list_members().count().min(3), Vec::from_iter(list_holders(record).cloned()));
+        first_hosts.rotate_left(first_index);
         let is_end_recent = record.end.as_ref().is_some_and(|end| end.ended_at != WallTime(0));
         let task =
             Task { record, goal, quorum, is_end_recent, first_hosts, spare_hosts: Vec::new() };
         reconcile_copies(self, task).now_or_never().unwrap()
     }
 
-    fn count_hosts(&self, predicate: impl Fn(&Host) -> bool) -> usize {
+    pub fn count_hosts(&self, predicate: impl Fn(&Host) -> bool) -> usize {
         self.0.lock().unwrap().values().filter(|host| predicate(host)).count()
     }
 }
 
 /// Hosts 0 to 3 are in one rack, 4 in another of that zone, and the rest in a rack of another zone.
-fn create_identity(name: &str) -> HostIdentity {
+pub fn create_identity(name: &str) -> HostIdentity {
     let (rack, zone) = match name {
         "host-0" | "host-1" | "host-2" | "host-3" => ("rack-1", "zone-1"),
         "host-4" => ("rack-2", "zone-1"),
@@ -119,7 +136,7 @@ fn create_member(index: u64) -> Member {
     Member { replica: ReplicaId(index), host: create_identity(&format!("host-{index}")) }
 }
 
-fn create_record(member_count: u64, end: Option<MatchEnd>) -> MatchRecord {
+pub fn create_record(member_count: u64, end: Option<MatchEnd>) -> MatchRecord {
     let descriptor = json!([1, "one", [], {}, "", 0, false, false, 0]);
     let (primary, backup) = (create_member(0), create_member(1));
     let fields = json!({"descriptor": descriptor, "epoch": 1, "primary": primary, "backup": backup,
@@ -130,7 +147,7 @@ fn create_record(member_count: u64, end: Option<MatchEnd>) -> MatchRecord {
     record
 }
 
-fn create_end(length: u64, final_replica: Option<u64>) -> Option<MatchEnd> {
+pub fn create_end(length: u64, final_replica: Option<u64>) -> Option<MatchEnd> {
     let end = MatchEnd::new(MatchOutcome::Ended(ExitStatus::Exited(0)), WallTime(0));
     Some(MatchEnd {
         artifact_lengths: Some([length, 0]),
@@ -140,7 +157,7 @@ fn create_end(length: u64, final_replica: Option<u64>) -> Option<MatchEnd> {
 }
 
 /// Returns a host with unsynced `ranges` of the output, and the archive of `replica`.
-fn create_host(ranges: ByteRanges, replica: Option<u64>) -> Host {
+pub fn create_host(ranges: ByteRanges, replica: Option<u64>) -> Host {
     let mut host = Host::default();
     let length = ranges.last().map_or(0, |range| range.end);
     host.inventory.streams[0].stored = ranges;
@@ -153,7 +170,7 @@ fn create_host(ranges: ByteRanges, replica: Option<u64>) -> Host {
     host
 }
 
-fn create_prefix(length: u64) -> ByteRanges {
+pub fn create_prefix(length: u64) -> ByteRanges {
     std::iter::once(0..length).collect()
 }
 
@@ -274,20 +291,22 @@ fn the_manifest_has_the_output_and_the_files_of_the_final_replica() {
     other.has_drifted = true;
     let cluster =
         TestCluster::new([other, create_host(create_prefix(LENGTH), Some(1)), Host::default()]);
-    let record = create_record(2, create_end(80, Some(1)));
+    let mut record = create_record(2, create_end(80, Some(1)));
     cluster.0.lock().unwrap().get_mut("host-1").unwrap().is_down = true;
     let survey = cluster.reconcile(&record, Goal::ServeFiles);
     assert_eq!((survey.find_final_lengths(), survey.create_manifest()), (None, None));
 
     cluster.0.lock().unwrap().get_mut("host-1").unwrap().is_down = false;
     let manifest = cluster.reconcile(&record, Goal::Replicate).create_manifest().unwrap();
+    record.end.as_mut().unwrap().manifest = Some(Box::new(manifest.clone()));
+    cluster.reconcile(&record, Goal::Replicate);
     assert_eq!((manifest.lengths[0], &*manifest.files.unwrap().hash), (LENGTH, "files-1"));
     assert_eq!(manifest.hashes[0].as_deref(), Some("false"));
     assert!(!cluster.0.lock().unwrap()["host-0"].has_drifted);
 }
 
 /// Returns a host whose member has exported the files `hash`, or else has yet to export any.
-fn create_exporter(replica: u64, hash: Option<&str>) -> Host {
+pub fn create_exporter(replica: u64, hash: Option<&str>) -> Host {
     let mut host = create_host(create_prefix(LENGTH), hash.map(|_| replica));
     host.inventory
         .archives

@@ -199,6 +199,102 @@ fn an_archive_is_whole_or_absent_and_each_read_verifies_it() {
     }
 }
 
+fn damage_byte(path: &Path, position: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, position).unwrap();
+    file.write_all_at(&[!byte[0]], position).unwrap();
+}
+
+#[test]
+fn a_damaged_archive_stays_a_source_of_its_other_chunks() {
+    const CHUNK_BYTES: u64 = 256 << 10;
+    let (mut random, directory) = (fastrand::Rng::with_seed(1), tempfile::tempdir().unwrap());
+    let (content, (_store, copy)) =
+        (create_content(&mut random, 2 << 20), open_copy(directory.path()));
+    let archive = store_archive(&copy, ArchiveOrigin::Copy, [0; 2], &content);
+    damage_byte(&list_files(directory.path())[0], CHUNK_BYTES + 1000);
+    let verify_chunks = |copy: &MatchCopy| {
+        assert!(copy.read_archive(&archive.digest, 0).unwrap() == content[..CHUNK_BYTES as usize]);
+        copy.read_archive(&archive.digest, CHUNK_BYTES).unwrap_err();
+        assert!(copy.read_archive(&archive.digest, 1 << 20).unwrap() == content[1 << 20..]);
+        copy.verify_parts(&Order::default(), &|| ()).unwrap();
+        let inventory = copy.get_inventory();
+        assert!(inventory.archives.is_empty() && !copy.has_archive(&archive.digest));
+        let ranges = Vec::from_iter(inventory.damaged_archives[0].readable.clone());
+        assert_eq!(ranges, [0..CHUNK_BYTES, 2 * CHUNK_BYTES..2 << 20]);
+    };
+    verify_chunks(&copy);
+    assert!(copy.take_repair_request());
+    verify_chunks(&open_copy(directory.path()).1);
+    // Known damage requests no further repair.
+    verify_chunks(&copy);
+    assert!(!copy.take_repair_request());
+}
+
+#[test]
+fn a_scrub_finds_damage_in_each_kind_of_file_and_a_removed_file() {
+    for (prefix, is_removed) in [
+        ("console", false),
+        ("files", false),
+        ("record", false),
+        ("console", true),
+        ("files", true),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (_store, copy) = open_copy(directory.path());
+        copy.write_bytes(Stream::Console, 0, &[1; 100]).unwrap();
+        copy.sync_stream(Stream::Console, &|| ()).and(copy.write_record(&[2; 100])).unwrap();
+        store_archive(&copy, ArchiveOrigin::Copy, [100, 0], &[3; 100]);
+        copy.scrub_copy(&|_| ()).unwrap();
+        assert!(!copy.take_repair_request());
+        let has_prefix =
+            |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(prefix);
+        let path = list_files(directory.path()).into_iter().find(has_prefix).unwrap();
+        match is_removed {
+            true => fs::remove_file(path).unwrap(),
+            false => damage_byte(&path, 50),
+        }
+        let _ = copy.scrub_copy(&|_| ());
+        assert!(copy.take_repair_request(), "{prefix}, is_removed: {is_removed}");
+    }
+}
+
+#[test]
+fn a_stream_is_replaced_only_by_bytes_with_the_expected_hash() {
+    let (mut random, directory) = (fastrand::Rng::with_seed(1), tempfile::tempdir().unwrap());
+    let (_store, copy) = open_copy(directory.path());
+    let [original, wrong, correct] = [(); 3].map(|()| create_content(&mut random, 600_000));
+    copy.write_bytes(Stream::Console, 0, &original).unwrap();
+    let mut hasher = DigestWriter::default();
+    hasher.write_all(&correct).unwrap();
+    for (source, expected) in [(&wrong, &original), (&correct, &correct)] {
+        let mut file = copy.create_temporary_file().unwrap();
+        file.write_all(source).unwrap();
+        let result = copy.replace_stream(Stream::Console, &file, &hasher.finish_digest(), &|| ());
+        assert_eq!(result.is_ok(), source == expected);
+        for copy in [&copy, &open_copy(directory.path()).1] {
+            assert!(read_prefix(copy, Stream::Console) == *expected);
+        }
+    }
+}
+
+#[test]
+fn the_file_of_a_stream_is_closed_after_the_saved_length_is_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, copy) = open_copy(directory.path());
+    copy.write_bytes(Stream::Console, 0, b"one").unwrap();
+    copy.sync_stream(Stream::Console, &|| ()).unwrap();
+    let path = list_files(directory.path()).remove(0).canonicalize().unwrap();
+    let length = path.metadata().unwrap().len();
+    store.record_order(&copy, &Order { saved_lengths: [3, 0], ..Order::default() }, "host-1");
+    wait_until(|| path.metadata().unwrap().len() > length, Duration::from_secs(60));
+    let is_open = || {
+        let mut entries = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        entries.any(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == path))
+    };
+    wait_until(|| !is_open(), Duration::from_secs(120));
+}
+
 #[test]
 fn a_damaged_record_is_not_returned() {
     let directory = tempfile::tempdir().unwrap();

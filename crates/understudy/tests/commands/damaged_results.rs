@@ -234,6 +234,70 @@ async fn damage_under_a_running_agent_is_found_by_a_read_and_repaired() {
 }
 
 #[test]
+fn archives_with_damage_in_different_chunks_repair_each_other() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
+    let script = "
+import signal, socket
+server = socket.socket(type=socket.SOCK_DGRAM)
+with open('/tmp/score', 'w') as file:
+    file.write('x'.rjust(2_000_000))
+server.bind(('', 7000))
+print('ready', flush=True)
+signal.pause()";
+    let mut command =
+        cluster.create_command("match start --name one --udp 7000 -- /usr/bin/python3 -c");
+    understudy_testing::expect_success(command.arg(script));
+    wait_until(|| cluster.run_command("match logs one").contains("ready"), TIMEOUT);
+    cluster.run_command("match stop one");
+    let directories = ["host-1", "host-2"].map(|host| wait_for_copy(&cluster, host));
+    for (directory, position) in directories.iter().zip([500_000, 1_500_000]) {
+        let file = File::options().write(true).open(&list_files(directory, "files")[0]).unwrap();
+        file.write_all_at(b"damage", position).unwrap();
+    }
+    let download_score = |name: &str| {
+        cluster.run_command(&format!("match files one --output-dir {name}"));
+        let score = fs::read_to_string(cluster.get_path(name).join("tmp/score")).unwrap();
+        assert_eq!((score.len(), score.trim_start()), (2_000_000, "x"));
+    };
+    download_score("joined");
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    cluster.restart_dead_agents();
+    wait_until(|| directories.iter().all(|it| list_files(it, "files").len() == 2), TIMEOUT);
+    kill_hosts(&cluster, &["host-2"]);
+    download_score("repaired");
+}
+
+#[test]
+fn a_scrub_repairs_damage_that_nobody_reads() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    let [directory, _] = ["host-1", "host-2"].map(|host| wait_for_copy(&cluster, host));
+    damage_files(&directory);
+    // A fault of the disk starts a scrub at once, and so does its end.
+    let probe_path = directory.ancestors().nth(2).unwrap().join("disk-probe");
+    wait_until(|| fs::create_dir(&probe_path).is_ok(), TIMEOUT);
+    wait_until(|| list_files(&directory, "files").len() == 2, TIMEOUT);
+    fs::remove_dir(probe_path).unwrap();
+    wait_for_copy(&cluster, "host-1");
+    kill_hosts(&cluster, &["host-2"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn a_third_host_takes_the_copy_of_a_holder_that_stays_unusable() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 2"));
+    cluster.run_command("match stop one");
+    let [directory, _] = ["host-1", "host-2"].map(|host| wait_for_copy(&cluster, host));
+    let probe_path = directory.ancestors().nth(2).unwrap().join("disk-probe");
+    wait_until(|| fs::create_dir(&probe_path).is_ok(), TIMEOUT);
+    wait_for_copy(&cluster, "host-3");
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
 fn a_restarted_host_repairs_damage_that_nobody_reads() {
     let cluster = start_with_ended_match();
     let directory = get_match_directory(&cluster, "host-1");

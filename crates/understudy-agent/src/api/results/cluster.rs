@@ -4,22 +4,25 @@ use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::http::Method;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use understudy_arbiter::Versioned;
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::HostSummary;
 use understudy_core::quorum::get_commit_size;
-use understudy_operator::api::{ErrorCode, MatchQuery};
+use understudy_operator::api::{ErrorCode, HostState, MatchQuery};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
-use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::ids::{AgentId, MatchId, Revision};
 use understudy_protocol::records::{HostRecord, MatchRecord, ResultDigest};
 use understudy_results::{
-    Candidate, Cluster, Goal, HostError, Inventory, Order, Stream, Survey, Task, list_holders,
-    reconcile_copies,
+    Candidate, Cluster, Goal, HostError, Inventory, MAX_QUORUM, Order, Stream, StreamEnd, Survey,
+    Task, list_holders, reconcile_copies,
 };
 
 use super::orders::{PartQuery, read_local_archive, read_local_stream, run_order};
@@ -27,12 +30,46 @@ use super::previous_release::{self};
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::forward::SHORT_PROBE_TIMEOUT;
-use crate::api::host_table::{AgentCondition, HostEntry, is_previous_release};
+use crate::api::host_table::{AgentCondition, HostEntry, HostTable, is_previous_release};
 use crate::clock::read_wall_time;
 use crate::results::Frames;
 
 /// How long after the end unverified files wait for a member that has not begun its export.
 const EXPORT_START_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a host that has failed to take a copy is tried after the others.
+const COPY_FAILURE_EXPIRY: Duration = Duration::from_secs(600);
+
+/// Returns the registered hosts as the membership of this agent knows them. It sends no request.
+fn list_known_hosts(state: &ApiState) -> HostTable {
+    let convert_summary = |HostSummary { record, health, load, .. }| HostEntry {
+        record: Versioned { value: record, revision: Revision(0) },
+        condition: match health {
+            PeerHealth::Failed => AgentCondition::Expired,
+            _ => AgentCondition::Live,
+        },
+        load,
+    };
+    state.node.get_membership().list_hosts().into_iter().map(convert_summary).collect()
+}
+
+/// A silent host accepts copies only if `is_preferred` is set.
+fn describe_candidate(entry: &HostEntry, is_preferred: bool) -> Candidate {
+    let host = &entry.record.value;
+    let worst_condition = if is_preferred { AgentCondition::Silent } else { AgentCondition::Live };
+    Candidate {
+        host: host.identity.clone(),
+        is_degraded: entry.condition != AgentCondition::Live || host.fault.is_some(),
+        accepts_copies: !is_previous_release(host) && entry.condition <= worst_condition,
+        is_draining: host.is_draining,
+        failed_at: None,
+    }
+}
+
+/// Describes the result of [`list_known_hosts`].
+pub(super) fn list_known_candidates(state: &ApiState) -> Vec<Candidate> {
+    list_known_hosts(state).0.values().map(|entry| describe_candidate(entry, false)).collect()
+}
 
 /// The hosts of the cluster, for requests about one match.
 pub(super) struct MatchHosts {
@@ -43,6 +80,8 @@ pub(super) struct MatchHosts {
     pub member_agents: Vec<AgentId>,
     /// The hosts that are preferred for a copy: the holders, and then those of the spares.
     preferred_hosts: Vec<String>,
+    /// Whether a download depends on the list of hosts, which then must not omit one that has just registered.
+    needs_current_hosts: bool,
     /// The hosts that have been looked up. One that is not registered has `None`.
     entries: Mutex<HashMap<String, Option<HostEntry>>>,
 }
@@ -56,6 +95,7 @@ impl MatchHosts {
             match_name,
             member_agents: Vec::new(),
             preferred_hosts,
+            needs_current_hosts: false,
             entries: Mutex::default(),
         }
     }
@@ -69,6 +109,9 @@ impl MatchHosts {
     ) -> (Self, Survey) {
         let mut hosts = Self::new(state.clone(), record.descriptor.id, &record.descriptor.name);
         hosts.preferred_hosts = list_holders(record).chain(&spare_hosts).cloned().collect();
+        hosts.needs_current_hosts =
+            matches!(goal, Goal::ServeFiles | Goal::ServeStream(.., StreamEnd::Required))
+                || (matches!(goal, Goal::ServeStream(..)) && record.end.is_some());
         let members = record.list_members().filter(|_| record.end.is_none());
         hosts.member_agents = members.map(|member| member.host.agent).collect();
         // A request to a silent host takes a second to fail.
@@ -101,6 +144,25 @@ impl MatchHosts {
         };
         self.entries.lock().insert(name.into(), entry.clone());
         Ok(entry)
+    }
+
+    /// Returns all hosts. Repairs can concern every match of a rack at once, so they ask the arbiter only if so few
+    /// hosts are known to be up that the quorum may have to shrink.
+    async fn list_hosts(&self) -> ApiResult<HostTable> {
+        let table = list_known_hosts(&self.state);
+        let targets = table.0.values().filter(|entry| {
+            entry.get_state() == HostState::Up && !is_previous_release(&entry.record.value)
+        });
+        match self.needs_current_hosts || targets.count() < MAX_QUORUM {
+            true => self.state.read_all_hosts().await,
+            false => Ok(table),
+        }
+    }
+
+    fn record_copy_result(&self, host: &str, is_success: bool) {
+        let mut times = self.state.node.get_results().copy_failure_times.lock();
+        times.retain(|name, time| name != host && time.elapsed() < COPY_FAILURE_EXPIRY);
+        times.extend((!is_success).then(|| (host.to_owned(), Instant::now())));
     }
 
     /// Returns the host `name` if it may answer, or `None` if it is this host.
@@ -227,14 +289,18 @@ impl MatchHosts {
 
 impl Cluster for MatchHosts {
     async fn send_order(&self, host: &str, order: &Order) -> Result<Inventory, HostError> {
-        self.exchange_order(host, order).await.map_err(|error| HostError {
+        let result = self.exchange_order(host, order).await;
+        if order.has_work() {
+            self.record_copy_result(host, result.as_ref().is_ok_and(|it| it.has_synced(order)));
+        }
+        result.map_err(|error| HostError {
             is_permanent: matches!(self.entries.lock().get(host), Some(None)),
             message: error.0.message,
         })
     }
 
     async fn list_candidates(&self) -> Result<Vec<Candidate>, String> {
-        let table = self.state.read_all_hosts().await.map_err(|error| error.0.message)?;
+        let table = self.list_hosts().await.map_err(|error| error.0.message)?;
         let find_rank = |name: &String| self.preferred_hosts.iter().position(|it| it == name);
         let mut entries: Vec<_> = table.0.iter().collect();
         // The hash makes all agents choose the same hosts for a match, and different ones for different matches.
@@ -244,19 +310,19 @@ impl Cluster for MatchHosts {
             let rank = find_rank(name).unwrap_or(usize::MAX);
             (rank, host.is_cordoned, hash)
         });
+        let failure_times = self.state.node.get_results().copy_failure_times.lock().clone();
         let candidates = entries.iter().map(|(name, entry)| Candidate {
-            host: entry.record.value.identity.clone(),
-            is_degraded: entry.condition != AgentCondition::Live
-                || entry.record.value.fault.is_some(),
-            accepts_copies: !is_previous_release(&entry.record.value)
-                && match find_rank(name) {
-                    Some(_) => entry.condition <= AgentCondition::Silent,
-                    None => entry.condition == AgentCondition::Live,
-                },
-            is_draining: entry.record.value.is_draining,
+            failed_at: failure_times.get(*name).copied(),
+            ..describe_candidate(entry, find_rank(name).is_some())
         });
         let candidates = candidates.collect();
-        self.entries.lock().extend(table.0.into_iter().map(|(name, entry)| (name, Some(entry))));
+        let mut known_entries = self.entries.lock();
+        for (name, entry) in table.0 {
+            // An entry without a revision may be older than that of a look-up.
+            if entry.record.revision != Revision(0) || !known_entries.contains_key(&name) {
+                known_entries.insert(name, Some(entry));
+            }
+        }
         Ok(candidates)
     }
 }

@@ -45,7 +45,7 @@ pub(super) async fn open_archive(
     let is_done = |outcome: &Reconciliation| find_saved_archive(outcome).is_some();
     let outcome = Reconciliation::run_until(state, view, Goal::ServeFiles, is_done).await?;
     match open_final_archive(&outcome).await {
-        // A source that has found its archive damaged no longer lists it, so other hosts are searched.
+        // A source that has found its archive damaged no longer counts, so other hosts are searched.
         Err(_) if is_done(&outcome) => {
             open_final_archive(
                 &Reconciliation::run_once(state, outcome.view, Goal::ServeFiles).await?,
@@ -103,7 +103,7 @@ fn find_saved_archive(outcome: &Reconciliation) -> Option<Archive> {
     let manifest = outcome.view.get_record().end.as_ref()?.manifest.as_ref();
     let is_saved =
         archive.is_imported || manifest.is_some_and(|it| it.files.as_ref() == Ok(&archive.digest));
-    let is_stored = outcome.survey.list_archive_hosts(&archive).next().is_some();
+    let is_stored = outcome.survey.find_archive_gap(&archive).is_none();
     (is_saved && is_stored).then_some(archive)
 }
 
@@ -111,8 +111,7 @@ async fn open_final_archive(outcome: &Reconciliation) -> ApiResult<Body> {
     let Reconciliation { hosts, survey, .. } = outcome;
     let mut reasons = Vec::new();
     if let Some(archive) = find_saved_archive(outcome) {
-        let mut names: Vec<_> = survey.list_archive_hosts(&archive).cloned().collect();
-        names.sort_by_key(|name| survey.find_inventory(name).is_some_and(|it| it.fault.is_some()));
+        let names = survey.list_archive_sources(&archive);
         match start_body(stream_archive(hosts.clone(), names, archive.digest)).await {
             Ok(body) => return Ok(body),
             Err(error) => reasons.push(format!("{error:#}")),
@@ -145,7 +144,15 @@ async fn open_final_archive(outcome: &Reconciliation) -> ApiResult<Body> {
                 survey.get_quorum()
             )
         }
-        None => "no host that answers has them".into(),
+        None => {
+            match survey.find_archive().and_then(|it| Some((survey.find_archive_gap(&it)?, it))) {
+                Some((gap, archive)) if gap != (0..archive.digest.length) => format!(
+                    "their archive lacks the bytes from offset {} to {}: no host that answers has them",
+                    gap.start, gap.end
+                ),
+                _ => "no host that answers has them".into(),
+            }
+        }
     };
     Err(outcome.create_error(
         &format!("cannot read the files of match {}: {cause}", hosts.match_name),

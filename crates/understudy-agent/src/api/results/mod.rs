@@ -10,6 +10,7 @@ mod orders;
 mod previous_release;
 mod reconciliation;
 mod schedule;
+mod scrub;
 mod streams;
 
 use std::io;

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,9 @@ use tokio::time::{sleep, timeout};
 use understudy_operator::api::{ErrorCode, MatchQuery};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::ResultDigest;
-use understudy_results::{Archive, DigestWriter, Inventory, MatchCopy, Order, Stream};
+use understudy_results::{
+    Archive, DigestWriter, Inventory, MatchCopy, Order, Stream, list_archive_sources,
+};
 
 use super::cluster::MatchHosts;
 use crate::api::error::{ApiResult, RequestError};
@@ -55,7 +58,16 @@ pub(in crate::api) async fn handle_order(
     UrlQuery(query): UrlQuery<MatchQuery>,
     JsonBody(order): JsonBody<Order>,
 ) -> ApiResult<Json<Inventory>> {
-    Ok(Json(run_order(&MatchHosts::new(state, parse_match_id(query)?, &name), &order).await))
+    let hosts = MatchHosts::new(state, parse_match_id(query)?, &name);
+    let (inventory, results) = (run_order(&hosts, &order).await, hosts.state.node.get_results());
+    // The sender may record this host as a holder although it had nothing to fetch, or had no name for its copy.
+    if order.digest_lengths.is_some()
+        && !inventory.has_member
+        && results.store.find_copy(hosts.match_id).is_some_and(|copy| copy.record_end())
+    {
+        results.request_reconciliation(hosts.match_id);
+    }
+    Ok(Json(inventory))
 }
 
 /// Handles `GET /v1/matches/NAME/results/PART`.
@@ -121,10 +133,13 @@ pub(super) async fn read_local_archive(
 pub(super) async fn run_order(hosts: &MatchHosts, order: &Order) -> Inventory {
     let (node, match_id) = (&hosts.state.node, hosts.match_id);
     let results = node.get_results();
-    let is_draining = || node.get_membership().get_local_record().is_draining;
-    let has_work = order.should_store_archive || order.ranges.iter().any(|it| !it.is_empty());
+    let add_host_state = |inventory| {
+        let host = node.get_membership().get_local_record();
+        Inventory { is_draining: host.is_draining, is_unusable: host.fault.is_some(), ..inventory }
+    };
+    let has_work = order.has_work();
     if !has_work && results.store.find_copy(match_id).is_none() {
-        return Inventory { is_draining: is_draining(), ..Inventory::default() };
+        return add_host_state(Inventory::default());
     }
     let copy = results.open_copy(match_id, &hosts.match_name);
     // A member lists its export and its last bytes before it leaves, so it is looked for first.
@@ -157,17 +172,16 @@ pub(super) async fn run_order(hosts: &MatchHosts, order: &Order) -> Inventory {
     for (stream, length) in inventory.streams.iter_mut().zip(released_lengths.unwrap_or_default()) {
         stream.length = stream.length.max(length);
     }
-    Inventory {
+    // A drain that has begun meanwhile may have missed what this order has stored.
+    add_host_state(Inventory {
         exports,
         export_error: results.exports.find_error(match_id),
         is_busy: result.as_ref().is_err_and(|error| error.is::<DiskBusy>()),
         fault: result.err().map(|error| format!("{error:#}")),
         has_member,
         primary_epoch,
-        // A drain that has begun meanwhile may have missed what this order has stored.
-        is_draining: is_draining(),
         ..inventory
-    }
+    })
 }
 
 async fn inspect_copy(
@@ -194,18 +208,11 @@ async fn store_parts(
     order: &Order,
 ) -> anyhow::Result<()> {
     let results = hosts.state.node.get_results();
-    for stream in Stream::ALL.into_iter().filter(|it| order.discarded_streams[*it as usize]) {
-        tracing::warn!(
-            name = hosts.match_name,
-            ?stream,
-            "this copy differs from the final one, and is replaced"
-        );
-        results
-            .run_operation(copy, FILE_TIMEOUT, move |copy, _| copy.discard_stream(stream))
-            .await?;
-    }
     // A part that fails does not keep the others from being stored.
     let mut result = inspect_copy(results, copy, order, FILE_TIMEOUT).await;
+    for stream in Stream::ALL.into_iter().filter(|it| order.discarded_streams[*it as usize]) {
+        result = result.and(replace_stream(hosts, copy, order, stream).await);
+    }
     let store_streams = async {
         let mut result = Ok(());
         for stream in Stream::ALL {
@@ -220,6 +227,56 @@ async fn store_parts(
     if order.digest_lengths.is_some() {
         let order = Order { should_verify: false, ..order.clone() };
         result = result.and(inspect_copy(results, copy, &order, FILE_TIMEOUT).await);
+    }
+    result
+}
+
+/// Replaces the bytes of `stream` with those of a source in `order` that has the final digest.
+async fn replace_stream(
+    hosts: &MatchHosts,
+    copy: &Arc<MatchCopy>,
+    order: &Order,
+    stream: Stream,
+) -> anyhow::Result<()> {
+    let (results, index) = (hosts.state.node.get_results(), stream as usize);
+    let _guard = hosts.state.export_locks.lock_match(hosts.match_id).await;
+    let sources = order.sources.iter().filter_map(|(name, inventory)| {
+        let digest = inventory.streams[index].digest.clone()?;
+        (digest.length == order.digest_lengths?[index]).then_some((name, digest))
+    });
+    let mut result = Err(anyhow!("no source has the final {}", stream.get_description()));
+    for (name, digest) in sources {
+        if copy.get_inventory().streams[index].digest.as_ref() == Some(&digest) {
+            return Ok(());
+        }
+        let replacement = async {
+            let creation = |copy: &MatchCopy, _: &dyn Fn()| copy.create_temporary_file();
+            let mut file = results.run_operation(copy, FILE_TIMEOUT, creation).await?;
+            let mut offset = 0;
+            while offset < digest.length {
+                let bytes = hosts.read_stream(name, stream, offset..digest.length).await;
+                let (bytes, position) = (bytes.map_err(|error| error.0)?, offset);
+                offset += bytes.len() as u64;
+                let write = move |_: &MatchCopy, _: &dyn Fn()| {
+                    file.write_all_at(&bytes, position).map(|()| file)
+                };
+                file = results.run_operation(copy, FILE_TIMEOUT, write).await?;
+            }
+            let commit = move |copy: &MatchCopy, report_progress: &dyn Fn()| {
+                copy.replace_stream(stream, &file, &digest, report_progress)
+            };
+            results.run_operation(copy, FILE_TIMEOUT, commit).await
+        };
+        result = replacement.await;
+        if result.is_ok() {
+            let name = &hosts.match_name;
+            tracing::warn!(
+                name,
+                ?stream,
+                "this copy differed from the final one, and was replaced"
+            );
+            break;
+        }
     }
     result
 }
@@ -304,17 +361,15 @@ async fn fetch_archive(
     if copy.has_archive(digest) {
         return Ok(());
     }
-    let list_sources = |has_archive: &dyn Fn(&Inventory) -> bool| -> Vec<String> {
-        order
-            .sources
-            .iter()
-            .filter(|(_, it)| has_archive(it))
-            .map(|(name, _)| name.clone())
-            .collect()
-    };
-    let disk_hosts = list_sources(&|it| it.archives.iter().any(|it| it.digest == *digest));
-    let process_hosts =
-        list_sources(&|it| it.exports.iter().any(|it| it.digest.as_ref() == Some(digest)));
+    let length = digest.length;
+    let check = move |copy: &MatchCopy, _: &dyn Fn()| copy.require_space(length);
+    state.node.get_results().run_operation(copy, FILE_TIMEOUT, check).await?;
+    let sources = order.sources.iter().map(|(name, inventory)| (name, inventory));
+    let disk_hosts = list_archive_sources(sources.clone(), archive);
+    let process_hosts: Vec<_> = sources
+        .filter(|(_, it)| it.exports.iter().any(|it| it.digest.as_ref() == Some(digest)))
+        .map(|(name, _)| name.clone())
+        .collect();
     let describe_archive = |actual: ResultDigest| {
         anyhow::ensure!(actual == *digest, "the received archive does not match its hash");
         Ok(archive.clone())

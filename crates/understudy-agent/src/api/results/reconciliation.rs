@@ -135,16 +135,17 @@ fn apply_survey(record: &mut MatchRecord, survey: &Survey, goal: Goal<'_>) {
     let Some(end) = record.end.as_mut().filter(|_| !survey.is_export_running()) else { return };
     end.copy_hosts.extend(new_holders);
     let manifest = survey.create_manifest().map(Box::new);
-    // The first manifest decides between the final files of the members.
-    if let Some(has_majority) =
-        survey.compare_exports().filter(|_| manifest.is_some() && end.manifest.is_none())
-    {
+    // The first manifest decides between the results of the members. A later one can outvote unverified files.
+    let is_decision = manifest.as_ref().is_some_and(|manifest| {
+        end.manifest.as_ref().is_none_or(|previous| previous.files != manifest.files)
+    });
+    if let Some(has_majority) = survey.compare_executions().filter(|_| is_decision) {
         record.drift_count += 1;
         record.undecided_count += u32::from(!has_majority);
     }
     end.manifest = manifest.or(end.manifest.take());
-    // The length of a lost match then no longer depends on the drained host.
-    let is_length_open = end.artifact_lengths.is_none() && end.manifest.is_none();
+    // The length of a lost match then no longer depends on the drained host. Release 0.2.0 reads no manifest.
+    let is_length_open = end.artifact_lengths.is_none();
     if let Some(host) = leaving_host.filter(|_| is_length_open && !names.is_empty())
         && survey.find_inventory(host).is_some_and(|inventory| !inventory.is_partial)
     {

@@ -1,193 +1,119 @@
-//! Decides when this host runs the reconciler without a download or a drain.
+//! Runs the reconciler without a download or a drain.
 //!
-//! It does so for each stored match at its start, at the end of a match, after a fault of its disk, when a
-//! member has a gap, and when a holder has been restarted or is down. It repeats with a growing delay until
-//! the results are whole.
+//! It does so for each stored match at the start of the agent, at the end of a match, after damage to its copy, and
+//! when a member has a gap. The [`Schedule`] repeats that whenever the hosts allow a better state.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::mem::replace;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
-use understudy_core::detector::PeerHealth;
 use understudy_operator::api::ErrorCode;
-use understudy_protocol::ids::{AgentId, MatchId, Revision};
+use understudy_protocol::ids::{MatchId, Revision};
 use understudy_protocol::records::{MatchRecord, StoredRecord};
-use understudy_results::{Goal, MatchCopy, Stream, StreamEnd, list_holders};
+use understudy_results::{Goal, MatchCopy, Outcome, Schedule, Stream, StreamEnd, list_holders};
 
-use super::cluster::MatchHosts;
+use super::cluster::{MatchHosts, list_known_candidates};
 use super::reconciliation::Reconciliation;
+use super::scrub::run_scrubs;
 use crate::api::ApiState;
 use crate::api::error::ApiResult;
 use crate::disk::FILE_TIMEOUT;
 
-/// The interval between two searches for work, and the first delay after a failure, which then doubles.
+/// The interval between two searches for work.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// How often a primary saves output that nobody has asked for. Each time takes one sync on each member.
 const SAVE_INTERVAL: Duration = Duration::from_secs(15);
 
-/// How long a holder is down before its copies are replaced. It outlasts routine pauses and restarts.
-const HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// The bound on running tasks. Further matches wait, and those that are due longest go first.
+/// The bound on running tasks, and on the saves that one search starts. Further matches wait.
 const MAX_TASK_COUNT: usize = 16;
 
-/// What a run of the reconciler has left.
-pub(super) struct Outcome {
-    /// Whether only a new event could make another run achieve more.
-    is_settled: bool,
-    /// The holders of the ended match, if this host is one.
-    holders: Vec<String>,
-}
-
+/// What the latest inspection has found about a member on this host.
 #[derive(Default)]
-struct Entry {
-    /// When the reconciler next runs for all results.
-    due_at: Option<Instant>,
-    retry_delay: Duration,
-    /// Since when the primary on this host has had unsaved bytes.
+struct MemberState {
+    /// Since when the primary has had unsaved bytes.
     unsaved_since: Option<Instant>,
-    /// The offset of the first gap in each stream of the member, at the latest inspection.
+    /// The offset of the first gap in each stream.
     gap_offsets: [Option<u64>; 2],
-    is_running: bool,
-    holders: Vec<String>,
-}
-
-impl Entry {
-    fn request_run(&mut self, now: Instant) {
-        self.due_at = Some(self.due_at.map_or(now, |due_at| due_at.min(now)));
-    }
-}
-
-/// The latest run of the agent of each host, and when it was last up. That is `None` once it is reported as down.
-#[derive(Default)]
-struct HostWatch(HashMap<String, (AgentId, Option<Instant>)>);
-
-impl HostWatch {
-    /// Returns the hosts that have restarted, returned or reached `HOLDER_TIMEOUT` since the previous call.
-    /// A host that is seen for the first time is among them, since it may have restarted after the latest run.
-    fn list_changed_hosts(&mut self, state: &ApiState, now: Instant) -> HashSet<String> {
-        let mut names = HashSet::new();
-        for host in state.node.get_membership().list_hosts() {
-            let (name, agent) = (host.record.identity.name, host.record.identity.agent);
-            if host.health != PeerHealth::Failed {
-                let previous = self.0.insert(name.clone(), (agent, Some(now)));
-                names.extend(
-                    previous.is_none_or(|it| it.0 != agent || it.1.is_none()).then_some(name),
-                );
-            }
-        }
-        for (name, (_, up_at)) in &mut self.0 {
-            names.extend(
-                up_at.take_if(|up_at| now - *up_at >= HOLDER_TIMEOUT).map(|_| name.clone()),
-            );
-        }
-        names
-    }
+    is_saving: bool,
 }
 
 /// Keeps the results that this host has a part of saved and whole. It never returns.
 pub async fn run_reconciler(state: Arc<ApiState>) {
+    tokio::join!(run_schedule(state.clone()), run_scrubs(state));
+}
+
+async fn run_schedule(state: Arc<ApiState>) {
     let results = state.node.get_results();
-    let (mut entries, mut watch) = (HashMap::<MatchId, Entry>::new(), HostWatch::default());
-    let (mut tasks, mut next_scan_at) = (JoinSet::new(), Instant::now());
+    let (mut schedule, mut members) = (Schedule::default(), HashMap::<_, MemberState>::new());
+    let (mut runs, mut saves, mut next_scan_at) = (JoinSet::new(), JoinSet::new(), Instant::now());
     loop {
         let now = Instant::now();
         for id in results.take_requested_ids() {
-            entries.entry(id).or_default().request_run(now);
+            schedule.request_run(id, now);
         }
         if now >= next_scan_at {
             next_scan_at = now + SCAN_INTERVAL;
-            find_repairs(&state, &mut entries, &watch.list_changed_hosts(&state, now), now);
-            for (id, record) in inspect_members(&state, &mut entries, now).await {
+            let is_stored = |id| results.store.find_copy(id).is_some();
+            schedule.retain_matches(is_stored);
+            members.retain(|id, _| is_stored(*id));
+            for copy in results.store.list_copies().iter().filter(|it| it.take_repair_request()) {
+                schedule.request_run(copy.get_id(), now);
+            }
+            schedule.update_hosts(&list_known_candidates(&state), now);
+            for record in inspect_members(&state, &mut members, &mut schedule, now).await {
                 let state = state.clone();
-                tasks.spawn(async move { (id, state.save_streams(&record).await) });
+                saves.spawn(async move {
+                    state.save_streams(&record).await;
+                    record.descriptor.id
+                });
             }
         }
-        let idle_entries = entries.iter().filter(|(_, entry)| !entry.is_running);
-        let mut due_ids: Vec<_> = idle_entries
-            .filter_map(|(id, it)| Some((it.due_at.filter(|time| *time <= now)?, *id)))
-            .collect();
-        due_ids.sort_unstable();
-        for (_, id) in due_ids.into_iter().take(MAX_TASK_COUNT.saturating_sub(tasks.len())) {
-            let (state, entry) = (state.clone(), entries.entry(id).or_default());
-            (entry.due_at, entry.is_running) = (None, true);
-            tasks.spawn(async move { (id, Some(state.reconcile_copy(id).await)) });
+        while runs.len() < MAX_TASK_COUNT
+            && let Some(id) = schedule.start_run(now)
+        {
+            let state = state.clone();
+            runs.spawn(async move { (id, state.reconcile_copy(id).await) });
         }
         tokio::select! {
             () = tokio::time::sleep_until(next_scan_at.into()) => {}
             () = results.wait_for_request() => {}
-            Some(Ok((id, outcome))) = tasks.join_next() => finish_task(entries.entry(id).or_default(), outcome),
+            Some(Ok((id, outcome))) = runs.join_next() => schedule.finish_run(id, outcome, Instant::now()),
+            Some(Ok(id)) = saves.join_next() => members.entry(id).or_default().is_saving = false,
         }
-    }
-}
-
-/// `outcome` is absent after a periodic save.
-fn finish_task(entry: &mut Entry, outcome: Option<Outcome>) {
-    entry.is_running = false;
-    let Some(Outcome { is_settled, holders }) = outcome else { return };
-    entry.holders = holders;
-    entry.retry_delay = match is_settled {
-        true => Duration::ZERO,
-        false => (2 * entry.retry_delay).clamp(SCAN_INTERVAL, MAX_RETRY_DELAY),
-    };
-    if !is_settled {
-        entry.due_at.get_or_insert(Instant::now() + entry.retry_delay);
-    }
-}
-
-fn find_repairs(
-    state: &ApiState,
-    entries: &mut HashMap<MatchId, Entry>,
-    changed_hosts: &HashSet<String>,
-    now: Instant,
-) {
-    let store = &state.node.get_results().store;
-    entries.retain(|id, entry| entry.is_running || store.find_copy(*id).is_some());
-    for copy in store.list_copies().iter().filter(|copy| copy.take_repair_request()) {
-        entries.entry(copy.get_id()).or_default().request_run(now);
-    }
-    if !changed_hosts.is_empty() {
-        // A host that returns may have a missing part, or room for a copy. A running task may have surveyed it earlier.
-        let is_affected = |it: &&mut Entry| {
-            it.is_running
-                || it.due_at.is_some()
-                || it.holders.iter().any(|it| changed_hosts.contains(it))
-        };
-        entries.values_mut().filter(is_affected).for_each(|entry| entry.request_run(now));
     }
 }
 
 /// Requests a run for each member with a new gap, and returns the matches whose primary should save their streams.
 async fn inspect_members(
     state: &ApiState,
-    entries: &mut HashMap<MatchId, Entry>,
+    members: &mut HashMap<MatchId, MemberState>,
+    schedule: &mut Schedule,
     now: Instant,
-) -> Vec<(MatchId, MatchRecord)> {
+) -> Vec<MatchRecord> {
     let (store, mut records) = (&state.node.get_results().store, Vec::new());
     for member in state.node.list_members().await {
-        let (copy, entry) = (store.open_copy(member.id), entries.entry(member.id).or_default());
+        let (copy, entry) = (store.open_copy(member.id), members.entry(member.id).or_default());
         let lengths = Stream::ALL.into_iter().zip(member.lengths);
         for (stream, length) in lengths.clone() {
             let offset = copy.find_gap(stream, 0..length).map(|gap| gap.start);
             let previous_offset = replace(&mut entry.gap_offsets[stream as usize], offset);
             if offset.is_some() && offset != previous_offset {
-                entry.request_run(now);
+                schedule.request_run(member.id, now);
             }
         }
         let is_unsaved = member.is_primary
             && lengths.into_iter().any(|(it, length)| copy.get_saved_length(it) < length);
         entry.unsaved_since = is_unsaved.then(|| entry.unsaved_since.unwrap_or(now));
         if entry.unsaved_since.is_some_and(|time| now - time >= SAVE_INTERVAL)
-            && !entry.is_running
+            && !entry.is_saving
             && records.len() < MAX_TASK_COUNT
             && let Some(record) = state.node.read_record(member.id).await
         {
-            (entry.unsaved_since, entry.is_running) = (None, true);
-            records.push((member.id, record));
+            (entry.unsaved_since, entry.is_saving) = (None, true);
+            records.push(record);
         }
     }
     records
@@ -195,7 +121,7 @@ async fn inspect_members(
 
 impl ApiState {
     /// Has a quorum sync the streams of the running match of `record`. Without a fault it needs no arbiter.
-    async fn save_streams(self: &Arc<Self>, record: &MatchRecord) -> Option<Outcome> {
+    async fn save_streams(self: &Arc<Self>, record: &MatchRecord) {
         let copy = self.node.get_results().store.open_copy(record.descriptor.id);
         for stream in
             Stream::ALL.into_iter().filter(|it| copy.get_saved_length(*it) < copy.get_length(*it))
@@ -204,7 +130,6 @@ impl ApiState {
                 Goal::ServeStream(stream, copy.get_saved_length(stream), StreamEnd::Optional);
             MatchHosts::survey_match(self, record, Vec::new(), goal).await;
         }
-        None
     }
 
     /// Runs the reconciler for all results of the stored match `match_id`.
@@ -213,13 +138,17 @@ impl ApiState {
         let Some(copy) = results.store.find_copy(match_id) else {
             results.unsettled_ids.lock().remove(&match_id);
             results.unwritten_ends.lock().remove(&match_id);
-            return Outcome { is_settled: true, holders: Vec::new() };
+            return Outcome::Idle;
         };
         let outcome = self.replicate_copy(&copy).await.unwrap_or_else(|error| {
             tracing::debug!(%match_id, error = %error.0, "cannot reconcile the results");
-            Outcome { is_settled: false, holders: Vec::new() }
+            Outcome::Incomplete
         });
-        match outcome.is_settled {
+        let is_settled = match &outcome {
+            Outcome::Ended(report) => report.awaited_hosts.is_empty(),
+            other => *other == Outcome::Idle,
+        };
+        match is_settled {
             true => results.unsettled_ids.lock().remove(&match_id),
             false => results.unsettled_ids.lock().insert(match_id),
         };
@@ -266,9 +195,8 @@ impl ApiState {
 
     async fn replicate_copy(self: &Arc<Self>, copy: &Arc<MatchCopy>) -> ApiResult<Outcome> {
         let (results, match_id) = (self.node.get_results(), copy.get_id());
-        let settled_outcome = Outcome { is_settled: true, holders: Vec::new() };
-        // Without its name, the match is left to the other holders.
-        let Some(name) = results.find_name(copy).await? else { return Ok(settled_outcome) };
+        // Without its name, the match is left to the other holders, until an order of theirs supplies it.
+        let Some(name) = results.find_name(copy).await? else { return Ok(Outcome::Idle) };
         self.restore_ended_record(copy).await?;
         let view = match self.read_match(&name, Some(&match_id.to_string())).await {
             Err(error) if error.has_code(ErrorCode::NotFound) => {
@@ -278,7 +206,7 @@ impl ApiState {
                     results.exports.discard_exports(match_id);
                     copy.discard_buffers();
                 }
-                return Ok(settled_outcome);
+                return Ok(Outcome::Idle);
             }
             result => result?,
         };
@@ -293,22 +221,24 @@ impl ApiState {
         if record.end.is_none() {
             // A member of an earlier run of this agent does not report the end.
             let has_member = survey.find_inventory(&self.host_name).is_some_and(|it| it.has_member);
-            return Ok(Outcome {
-                is_settled: is_whole && (has_member || !is_holder),
-                ..settled_outcome
-            });
+            let is_idle = is_whole && (has_member || !is_holder);
+            return Ok(if is_idle { Outcome::Idle } else { Outcome::Incomplete });
         }
         self.expiry.observe_end(match_id);
+        copy.record_end();
         if outcome.has_manifest() && is_whole && !is_holder {
             copy.discard_buffers();
         }
-        if is_holder {
-            let bytes = record.encode_record();
-            results
-                .run_operation(copy, FILE_TIMEOUT, move |copy, _| copy.write_record(&bytes))
-                .await?;
-        }
-        let holders = list_holders(record).filter(|_| is_holder).cloned().collect();
-        Ok(Outcome { is_settled: is_whole && outcome.has_manifest(), holders })
+        let bytes = record.encode_record();
+        let write = results.run_operation(copy, FILE_TIMEOUT, move |it, _| it.write_record(&bytes));
+        let has_record = !is_holder || write.await.is_ok();
+        let is_complete = is_whole && outcome.has_manifest() && has_record;
+        let mut report = survey.create_report(is_complete);
+        report.awaited_hosts.extend((!has_record).then(|| self.host_name.clone()));
+        let is_blocked = !report.awaited_hosts.is_empty()
+            && !survey.is_pending()
+            && !copy.has_volatile_bytes()
+            && !results.exports.has_volatile_files(match_id);
+        Ok(if is_complete || is_blocked { Outcome::Ended(report) } else { Outcome::Incomplete })
     }
 }

@@ -4,6 +4,7 @@
 //! marks the pages of a failed writeback as clean, so a second sync would succeed without storing them.
 //! A chunk without payload records that a commit quorum has synced the stream up to its offset.
 
+mod replace;
 mod scan;
 
 use std::fs::{self, File};
@@ -20,7 +21,9 @@ use rangemap::RangeMap;
 use understudy_protocol::records::ResultDigest;
 
 use super::buffer::Buffer;
-use super::chunk::{Chunk, ChunkKey, MAX_PAYLOAD_BYTES, create_damage_error, read_span};
+use super::chunk::{
+    Chunk, ChunkKey, MAX_PAYLOAD_BYTES, create_damage_error, is_resource_shortage, read_span,
+};
 use super::directory::{Directory, list_file_names, parse_identifier};
 use super::{DigestWriter, MAX_READ_BYTES};
 use crate::{ByteRanges, Stream, StreamInventory};
@@ -218,12 +221,13 @@ impl StreamCopy {
         let run = extend_run(active.last_run.take(), active.id, active.length, chunk);
         active.length = run.positions.end;
         let range = chunk.get_range();
+        let mut state = self.state.lock();
+        // Only a sync closes the file, so an empty chunk needs one too.
+        state.unsynced_since.get_or_insert_with(Instant::now);
         if !range.is_empty() {
-            let mut state = self.state.lock();
             active.unsynced.insert(range.clone());
             state.index.insert(run.offsets.clone(), run.clone());
             state.length = state.length.max(range.end);
-            state.unsynced_since.get_or_insert_with(Instant::now);
             if state.buffer.is_under_pressure() {
                 active.unsynced.iter().for_each(|range| state.buffer.remove_range(range.clone()));
             }
@@ -238,6 +242,7 @@ impl StreamCopy {
             let result = active.file.clone().map_or_else(|| open_file().map(Arc::new), Ok);
             match result.and_then(|file| require_length(&file, active.length).map(|()| file)) {
                 Ok(file) => return Ok(active.file.insert(file).clone()),
+                Err(error) if is_resource_shortage(&error) => return Err(error),
                 Err(error) => self.abandon_file(slot, &error),
             }
         }
@@ -309,7 +314,7 @@ impl StreamCopy {
                 state.synced.insert(range);
             }
         }
-        state.unsynced_since = (!active.unsynced.is_empty()).then(Instant::now);
+        state.unsynced_since = active.file.is_some().then(Instant::now);
         Ok(())
     }
 
@@ -344,6 +349,9 @@ impl StreamCopy {
             let (range, run) = (offset..range.end.min(end), run.clone());
             drop(state);
             if let Err(error) = self.read_run(&run, range.clone(), &mut bytes) {
+                if is_resource_shortage(&error) {
+                    return Err(error);
+                }
                 tracing::error!(path = %self.get_path(run.file_id).display(), %error, "cannot read a chunk");
                 let mut state = self.state.lock();
                 state.forget_range(range);
@@ -455,13 +463,20 @@ impl StreamCopy {
     /// Deletes all bytes.
     pub fn discard_stream(&self) -> io::Result<()> {
         let (_guard, mut slot) = (self.sync_lock.lock(), self.active_file.lock());
+        let file_ids = self.list_file_ids();
+        self.delete_files(&mut slot, file_ids.as_deref().unwrap_or_default())
+            .and(file_ids.map(drop))
+    }
+
+    /// Forgets all bytes, and deletes the files `file_ids`. The caller holds `sync_lock`.
+    fn delete_files(&self, slot: &mut Option<ActiveFile>, file_ids: &[u64]) -> io::Result<()> {
         *slot = None;
         let mut state = self.state.lock();
         state.buffer.remove_range(0..u64::MAX);
         state.forget_range(0..u64::MAX);
         (state.written_saved_length, state.unsynced_since) = (0, None);
         drop(state);
-        self.list_file_ids()?.into_iter().try_for_each(|id| fs::remove_file(self.get_path(id)))
+        file_ids.iter().try_for_each(|id| fs::remove_file(self.get_path(*id)))
     }
 }
 

@@ -5,11 +5,10 @@ use std::fs::{self, File};
 use std::io;
 
 use rangemap::RangeMap;
-use rustix::fs::{Advice, fadvise};
 
 use super::{Run, StreamCopy, extend_run};
 use crate::ByteRanges;
-use crate::store::chunk::Chunk;
+use crate::store::chunk::{Chunk, drop_cached_pages, is_resource_shortage};
 
 /// What a scan has found.
 #[derive(Default)]
@@ -29,8 +28,18 @@ impl StreamCopy {
         self.state.lock().needs_scan = true;
     }
 
-    /// Requests a scan if a file of the index is missing or short.
-    pub fn check_files(&self) {
+    /// Makes the next reads come from the disk. They report any file that cannot be opened.
+    pub fn drop_cached_files(&self) {
+        for id in self.list_file_ids().unwrap_or_default() {
+            let _ = File::open(self.get_path(id)).and_then(|file| drop_cached_pages(&file));
+        }
+    }
+
+    /// Requests a scan and returns false if a file of the index has been removed or truncated since the latest one.
+    pub fn check_files(&self) -> bool {
+        if self.state.lock().needs_scan {
+            return true;
+        }
         let mut lengths = BTreeMap::new();
         for (_, run) in self.state.lock().index.iter() {
             let length = lengths.entry(run.file_id).or_insert(0);
@@ -38,9 +47,11 @@ impl StreamCopy {
         }
         let is_whole =
             |(id, length)| fs::metadata(self.get_path(id)).is_ok_and(|it| it.len() >= length);
-        if !lengths.into_iter().all(is_whole) {
+        let are_files_whole = lengths.into_iter().all(is_whole);
+        if !are_files_whole {
             self.request_scan();
         }
+        are_files_whole
     }
 
     /// Builds the index from the files, if that is needed.
@@ -66,6 +77,10 @@ impl StreamCopy {
 
         let slot = self.active_file.lock();
         let mut state = self.state.lock();
+        if result.as_ref().is_err_and(is_resource_shortage) {
+            (state.needs_scan, state.is_scanning) = (true, false);
+            return result;
+        }
         let active_id = slot.as_ref().map(|active| active.id);
         for (range, run) in state.index.iter().filter(|(_, run)| Some(run.file_id) == active_id) {
             scan.index.insert(range.clone(), run.clone());
@@ -89,7 +104,7 @@ impl StreamCopy {
         // An earlier sync may have failed, so only chunks that are read back from the disk count as synced.
         let sync_result = (file.sync_data())
             .and_then(|()| self.directory.sync_entries())
-            .and_then(|()| Ok(fadvise(&file, 0, None, Advice::DontNeed)?));
+            .and_then(|()| drop_cached_pages(&file));
         let mut last_run = None;
         let add_chunk = |position, chunk: Chunk<'_>| {
             let run = last_run.insert(extend_run(last_run.clone(), id, position, &chunk));

@@ -28,6 +28,9 @@ fn reads_the_results_that_the_manifest_of_the_stored_record_names() {
     let copy = store.find_copy(STORED_MATCH_ID).unwrap();
     copy.load_inventory(&|| ()).unwrap();
     assert_eq!(copy.read_stored_names().unwrap(), ["ended"]);
+    // That release has not synced this file, so a power loss can leave it empty.
+    std::fs::write(directory.join("name"), "").unwrap();
+    assert_eq!(copy.read_stored_names().unwrap(), ["ended"]);
     let record = MatchRecord::decode_record(&copy.read_record().unwrap().unwrap()).unwrap();
     let manifest = record.end.unwrap().manifest.unwrap();
     for stream in Stream::ALL {
