@@ -64,6 +64,37 @@ static void check_faults(void) {
     CHECK_FAULT("mov $64, %%esp", "ret");
     CHECK_FAULT("mov $64, %%esp", "call 1b");
     CHECK_FAULT("mov $64, %%esp", "call *%%r11");
+
+    // The target is not canonical.
+    CHECK_FAULT("mov $0xdddddddddddddddd, %%rax", "call *%%rax");
+    CHECK_FAULT("mov $0xdddddddddddddddd, %%rax", "jmp *%%rax");
+    CHECK_FAULT("mov $0xdddddddddddddddd, %%rax; push %%rax; cmp %%eax, %%eax", "ret");
+    CHECK_FAULT("mov $0xdddddddddddddddd, %%rax; push %%rax", "ret $24");
+}
+
+static void return_to_noncanonical_address(int, siginfo_t *, void *context) {
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    registers[REG_RIP] = 0xdddddddddddddddd;
+    registers[REG_RSP] = 64;
+}
+
+static void check_noncanonical_signal_return(void) {
+    install_handler(SIGUSR2, return_to_noncanonical_address, 0);
+    if (sigsetjmp(recovery_point, 1) == 0) CHECK(raise(SIGUSR2) == 0 && false);
+    CHECK(fault_registers[REG_RIP] == (greg_t)0xdddddddddddddddd && fault_registers[REG_RSP] == 64);
+}
+
+// Fills that a slice covers. Each writes a page of code, where it faults only in a replica that has translated it.
+static void check_short_repetitions(void) {
+    uint8_t *pages = (uint8_t *)map_pages(4, RWX), *code = pages + 2 * PAGE_BYTES;
+    for (int round = 0; round < 20000; round++) {
+        uint8_t *end = pages;
+        size_t count = 4 * PAGE_BYTES - round % 3;
+        bool has_carry;
+        __asm__ volatile("stc; rep stosb" : "+D"(end), "+c"(count), "=@ccc"(has_carry) : "a"(0xc3) : "memory");
+        CHECK(count == 0 && end == pages + 4 * PAGE_BYTES - round % 3 && has_carry);
+        if (round % 500 == 0) call_code(code);
+    }
 }
 
 static void check_branches(void) {
@@ -210,6 +241,8 @@ static void check_aliased_code(void) {
 int main(void) {
     start_thread(count_forever, NULL);
     check_faults();
+    check_noncanonical_signal_return();
+    check_short_repetitions();
     check_branches();
     check_calls();
     check_coroutines();

@@ -31,7 +31,7 @@ fn encode_record(signal: SignalInformation, version: MachineVersion) -> [u32; RE
         record.swap(3, 6);
         record.swap(4, 8);
     }
-    if signal.number == libc::SIGCHLD as u32 && signal.code > 0 && version >= MachineVersion::Fourth
+    if signal.number == libc::SIGCHLD as u32 && signal.code > 0 && version >= MachineVersion::Fifth
     {
         // `ssi_status`.
         record[10] = signal.value as u32;

@@ -23,8 +23,8 @@ const TICKS_PER_SECOND: u64 = 1_000_000_000 / TICK_INTERVAL.as_nanos() as u64;
 const PROBE_LENGTH_PER_TICK: u64 = 32;
 /// The same near a `pause` instruction, since a spin with backoff has a long cycle.
 const PAUSE_PROBE_LENGTH_PER_TICK: u64 = 512;
-/// The least length of the last probe before a preemption, which costs far more.
-const LAST_PROBE_LENGTH: u64 = 16_384;
+/// The least length of the last probe before a preemption or an abort, which costs far more.
+pub const LAST_PROBE_LENGTH: u64 = 16_384;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
 /// The virtual cost of `rdtsc` or another emulated instruction, which is about the real cost of its trap.
@@ -39,7 +39,7 @@ const PREEMPTION_PAUSE_NANOSECONDS: u64 = 100_000_000;
 /// The ticks between two checks of resident memory.
 const MEMORY_CHECK_TICK_COUNT: u64 = 8;
 
-const GENERAL_PROTECTION_TRAP: u64 = 13;
+const GENERAL_PROTECTION_TRAP: u64 = Fault::GENERAL_PROTECTION.trap_number;
 const PAGE_FAULT_TRAP: u64 = 14;
 /// The write, user and instruction-fetch bits. The others depend on which pages are resident.
 const PAGE_FAULT_ERROR_BITS: u64 = 0b1_0110;
@@ -48,15 +48,6 @@ const WRITE_ERROR_BIT: u64 = 0b0_0010;
 const FETCH_ERROR_BIT: u64 = 0b1_0000;
 const SEGV_MAPERR: i32 = 1;
 const SEGV_ACCERR: i32 = 2;
-/// The fault of a jump into the vsyscall page beside its functions. What the host reports for it depends
-/// on its boot options and on its last trap.
-const MISALIGNED_VSYSCALL_FAULT: Fault = Fault {
-    signal: libc::SIGSEGV,
-    code: libc::SI_KERNEL,
-    address: 0,
-    trap_number: GENERAL_PROTECTION_TRAP,
-    error_code: 0,
-};
 
 /// Why the current thread no longer runs.
 pub enum Stop {
@@ -379,7 +370,8 @@ impl Executor<'_> {
         }
         let rip = self.task.threads.get_current().context.registers.rip;
         if vsyscall::contains_address(rip) && self.task.machine_version >= MachineVersion::Fourth {
-            return self.deliver_fault(MISALIGNED_VSYSCALL_FAULT);
+            // What the host reports beside the functions of that page depends on its boot options and its last trap.
+            return self.deliver_fault(Fault::GENERAL_PROTECTION);
         }
         if fault.trap_number == GENERAL_PROTECTION_TRAP {
             if self.emulate_xgetbv() {

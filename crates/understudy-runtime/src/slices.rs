@@ -69,9 +69,10 @@ pub struct ThreadSlices {
     has_probed: bool,
     pub probe_backoff: ProbeBackoff,
     pub polling_states: PollingStates,
-    /// The slices since the last syscall or spin, and the CPU time of the thread after the first of them.
+    /// The slices since the last syscall or spin.
     pub slice_count: u64,
-    first_slice_cpu_nanoseconds: u64,
+    /// The CPU time of the thread from which the hang timeout runs, and the ticks of the match until then.
+    hang_start: (u64, u64),
 }
 
 impl ThreadSlices {
@@ -90,7 +91,7 @@ impl ThreadSlices {
             probe_backoff: ProbeBackoff::default(),
             polling_states: PollingStates::default(),
             slice_count: 0,
-            first_slice_cpu_nanoseconds: 0,
+            hang_start: (0, 0),
         }
     }
 
@@ -157,6 +158,11 @@ impl Executor<'_> {
         self.task.machine_version >= MachineVersion::Fourth
     }
 
+    /// Returns whether the slices follow machine version 4, which has no priorities, and counts only branches.
+    pub fn has_legacy_slices(&self) -> bool {
+        self.task.machine_version < MachineVersion::Fifth
+    }
+
     /// Begins a run of the current thread, and returns whether that is translated.
     #[inline]
     pub fn begin_run(&mut self) -> bool {
@@ -184,6 +190,9 @@ impl Executor<'_> {
     fn may_run_natively(&self) -> bool {
         let threads = &self.task.threads;
         let slices = &threads.get_current().slices;
+        if self.has_legacy_slices() {
+            return slices.has_short_runs;
+        }
         // A scheduler that preempts its tasks with this signal, as that of Go, runs any of them on the tick thread.
         let runs_only_ticks = || {
             threads.ticks.is_tick_thread(&slices.tick_history)
@@ -198,6 +207,9 @@ impl Executor<'_> {
     /// follows from what the guest sees, since the copies within the runtime may differ between hosts.
     #[inline]
     pub fn charge_syscall(&mut self, number: u32, arguments: [u64; 6], result: u64) {
+        if self.has_legacy_slices() {
+            return;
+        }
         let slices = &mut self.task.threads.get_current_mut().slices;
         let Some(remaining_count) = &mut slices.remaining_count else { return };
         let count = SYSCALL_BRANCH_COUNT
@@ -209,11 +221,12 @@ impl Executor<'_> {
 
     /// Gives the current thread a new slice. Its jitter keeps slices from always ending under one lock.
     fn begin_slice(&mut self, preemption: Option<Preemption>) {
+        let next_timer = self.next_timer.filter(|_| !self.has_legacy_slices());
         let (thread, random) = (self.task.threads.get_current_mut(), self.task.random.next_u32());
         let branch_count = thread.slices.branch_count;
         let mut count = branch_count - branch_count / 8 + random % (branch_count / 4);
         let is_continued = preemption == Some(Preemption::SliceEnd);
-        if let Some(timer) = self.next_timer.filter(|_| is_continued) {
+        if let Some(timer) = next_timer.filter(|_| is_continued) {
             let distance = timer.0.saturating_sub(self.task.clock.get_time().0);
             let nanoseconds = distance.clamp(MIN_SLICE_NANOSECONDS, SLICE_NANOSECONDS);
             count = (u64::from(count) * nanoseconds / SLICE_NANOSECONDS) as u32;
@@ -225,9 +238,10 @@ impl Executor<'_> {
 
     /// Handles a count of 0. Returns `None` if the current thread runs on, since only a part of its slice has ended.
     pub fn handle_exhausted_count(&mut self) -> Option<Stop> {
+        let is_legacy = self.has_legacy_slices();
         let thread = self.task.threads.get_current_mut();
         let has_slice_ended = thread.slices.deferred_count == 0;
-        if std::mem::replace(&mut thread.slices.has_probed, has_slice_ended) {
+        if std::mem::replace(&mut thread.slices.has_probed, has_slice_ended) && !is_legacy {
             return Some(Stop::SliceEnd);
         }
         self.slice_count += u64::from(has_slice_ended);
@@ -259,11 +273,15 @@ impl Executor<'_> {
         self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
         self.task.computation.allow_lead(SLICE_COST_NANOSECONDS);
         self.translator.record_use();
-        let is_background = self.is_background_thread();
+        let is_legacy = self.has_legacy_slices();
+        let is_background = !is_legacy && self.is_background_thread();
         self.is_background &= is_background;
         let threads = &mut self.task.threads;
-        let is_lone_tick = threads.ticks.is_tick_thread(&threads.get_current().slices.tick_history)
-            && threads.iterate_runnable_threads().nth(1).is_none();
+        let is_tick_thread = match is_legacy {
+            true => threads.ticks.last_sender == Some(threads.get_current_id()),
+            false => threads.ticks.is_tick_thread(&threads.get_current().slices.tick_history),
+        };
+        let is_lone_tick = is_tick_thread && threads.iterate_runnable_threads().nth(1).is_none();
         let thread = threads.get_current_mut();
         let (slices, id) = (&mut thread.slices, thread.id);
         if !is_lone_tick || slices.has_short_runs {
@@ -273,19 +291,42 @@ impl Executor<'_> {
             .and_then(|(count, time)| calibrate_count(slices.branch_count, count.into(), time))
             .map(|count| (id, count));
 
-        let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(id));
-        // A job that leaves the tick running is no hang, however long it takes.
-        if slices.slice_count == 0 || is_background {
-            slices.first_slice_cpu_nanoseconds = cpu_nanoseconds;
+        if is_background || self.has_hang_restarted() {
+            let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(id));
+            let threads = &mut self.task.threads;
+            threads.get_current_mut().slices.hang_start = (cpu_nanoseconds, threads.ticks.count);
         }
-        slices.slice_count += 1;
-        let seconds =
-            (cpu_nanoseconds - slices.first_slice_cpu_nanoseconds) / NANOSECONDS_PER_SECOND;
-        if let Err(reason) = self.check_hang_timeout(seconds) {
+        self.task.threads.get_current_mut().slices.slice_count += 1;
+        if let Err(reason) = self.check_hang_timeout(self.count_hang_seconds(0)) {
             return self.abort_process(reason);
         }
-        self.task.threads.record_used_slice(self.task.clock.get_time());
+        if !is_legacy {
+            self.task.threads.record_used_slice(self.task.clock.get_time());
+        }
         self.task.threads.preempt_current(Preemption::SliceEnd);
+    }
+
+    /// Returns whether the slice of the current thread starts the hang timeout. A job that leaves the tick running is
+    /// no hang, however long it takes.
+    fn has_hang_restarted(&self) -> bool {
+        let slices = &self.task.threads.get_current().slices;
+        slices.slice_count == 0 || slices.hang_start.1 != self.task.threads.ticks.count
+    }
+
+    /// Returns the CPU time that counts towards the hang timeout of the current thread, after `extra_nanoseconds`.
+    fn count_hang_seconds(&self, extra_nanoseconds: u64) -> u64 {
+        let thread = self.task.threads.get_current();
+        let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(thread.id));
+        (cpu_nanoseconds + extra_nanoseconds - thread.slices.hang_start.0) / NANOSECONDS_PER_SECOND
+    }
+
+    /// Returns whether [`Self::end_slice`] would end the match as hung, although a timer or an input can wake a thread.
+    pub fn is_hang_due_while_idle(&mut self) -> bool {
+        !self.has_legacy_slices()
+            && !self.has_hang_restarted()
+            && self.check_hang_timeout(self.count_hang_seconds(SLICE_COST_NANOSECONDS)).is_err()
+            && !self.is_background_thread()
+            && (self.next_timer.is_some() || self.has_external_wake_source())
     }
 
     /// Switches away from the current thread, which polls under a lock. The cost turns most of that into a sleep.

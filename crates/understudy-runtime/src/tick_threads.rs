@@ -36,11 +36,13 @@ impl WakeOrigin {
 /// The ticks of the match. A tick is a step with an update.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Ticks {
-    count: u64,
+    pub count: u64,
     /// The thread that has begun the latest tick.
     pub origin: Option<ThreadId>,
     /// The time until which replies are no ticks.
     timeout_period_end: GuestTime,
+    /// The sender of the latest update, which is the only tick thread of machine version 4.
+    pub last_sender: Option<ThreadId>,
 }
 
 /// The ticks that a thread has begun, or whose updates it has sent.
@@ -96,6 +98,10 @@ impl Executor<'_> {
     /// Records that the running thread sends an update to a player.
     pub fn record_update(&mut self) {
         self.has_update = true;
+        if self.has_legacy_slices() {
+            self.task.threads.ticks.last_sender = Some(self.task.clock.get_running_thread());
+            return;
+        }
         let (threads, now) = (&mut self.task.threads, self.task.clock.get_time());
         let Some(origin) = threads.running_origin else { return };
         let ticks = &mut threads.ticks;

@@ -266,9 +266,14 @@ fn replay_runs_a_recording_of_release_0_2_0() {
 
 #[test]
 fn replay_gives_recordings_of_released_machine_versions_the_results_of_that_version() {
-    for (version, name) in
-        [(2, "files"), (2, "sockets"), (3, "cpu"), (4, "processes"), (4, "slices")]
-    {
+    for (version, name) in [
+        (2, "files"),
+        (2, "sockets"),
+        (3, "cpu"),
+        (4, "processes"),
+        (4, "slices"),
+        (5, "processes"),
+    ] {
         let fixtures =
             Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/machine_{version}"));
         let directory = TempDir::new().unwrap();

@@ -182,7 +182,12 @@ fn a_fork_beyond_a_limit_fails_and_is_reported() {
 #[test]
 fn earlier_machines_refuse_to_fork() {
     let guest = Guest::from_arguments(&["/bin/dash", "-c", "(exit 0); exit 0"]);
-    for version in [MachineVersion::First, MachineVersion::Second, MachineVersion::Third] {
+    for version in [
+        MachineVersion::First,
+        MachineVersion::Second,
+        MachineVersion::Third,
+        MachineVersion::Fourth,
+    ] {
         let options = RunnerOptions { machine_version: Some(version), ..RunnerOptions::default() };
         let runner = guest.run_to_exit(options);
         assert_eq!(runner.get_transcript().status.exit_status, Some(Exited(2)));

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use understudy_guests::jobs::{
     JobPlayer, SocketPlayer, WARM_UP_TIME, build_job_server, find_free_port,
 };
-use understudy_protocol::program::{Port, ProgramSpec, Transport};
+use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_supervisor::runner::{LocalRunner, PlayerTranscript, RunnerOptions};
 
 use crate::harness::{TIMEOUT, check_replay};
@@ -72,6 +72,32 @@ fn a_background_job_is_neither_a_hang_nor_an_overload() {
     let monitor = player.runner.finish_measuring();
     assert!(monitor.get_step_times().total > Duration::from_secs(2));
     assert_eq!(monitor.get_report(), None);
+}
+
+/// Returns how `idle_spin.c` has ended in `mode` after three times its hang timeout, if it has.
+fn run_idle_spin(mode: &str) -> Option<ExitStatus> {
+    let (mut program, _directory) = build_server(&format!("idle_spin.c {mode}"));
+    program.hang_timeout_seconds = 1;
+    let mut runner = RunnerPlayer::start_server(&program, RunnerOptions::default()).unwrap().runner;
+    let duration = Duration::from_secs(if mode == "late" { 6 } else { 3 });
+    runner.run_for(duration).unwrap();
+    runner.get_transcript().status.exit_status.clone()
+}
+
+#[test]
+fn a_long_idle_spin_is_no_hang_while_a_thread_waits_for_inputs() {
+    assert_eq!(run_idle_spin("waiting"), None);
+}
+
+#[test]
+fn a_job_is_no_hang_while_a_tick_that_never_blocks_sends_updates() {
+    assert_eq!(run_idle_spin("late"), None);
+}
+
+#[test]
+fn an_endless_computation_without_a_tick_is_a_hang() {
+    let status = run_idle_spin("counting");
+    assert!(matches!(&status, Some(ExitStatus::Aborted(it)) if it.contains("hung")), "{status:?}");
 }
 
 /// The threads of Redis spin for each other in each round. On one core of Linux that takes about 8 ms.

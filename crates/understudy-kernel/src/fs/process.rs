@@ -126,7 +126,7 @@ pub(super) fn format_status(
             (1_u64 << CPU_COUNT) - 1,
         );
     }
-    if context.kernel.machine_version >= MachineVersion::Fourth {
+    if context.kernel.machine_version >= MachineVersion::Fifth {
         let (bounding_set, ambient_set) = (credentials.bounding_set, credentials.ambient_set);
         text +=
             &format!("CapBnd:\t{bounding_set:016x}\nCapAmb:\t{ambient_set:016x}\nNoNewPrivs:\t1\n");

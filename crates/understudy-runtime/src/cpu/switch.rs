@@ -44,6 +44,22 @@ pub struct Fault {
     pub error_code: u64,
 }
 
+impl Fault {
+    /// The fault of a branch to an address that is not canonical.
+    pub const GENERAL_PROTECTION: Self = Self {
+        signal: libc::SIGSEGV,
+        code: libc::SI_KERNEL,
+        address: 0,
+        trap_number: 13,
+        error_code: 0,
+    };
+}
+
+/// Returns whether `rip` can hold `address` on a host with 48-bit addresses.
+pub fn is_canonical(address: u64) -> bool {
+    ((address << 16) as i64 >> 16) as u64 == address
+}
+
 /// The reason why guest code stopped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Exit {
@@ -184,13 +200,13 @@ fn enter_guest(
     mut resume_address: u64,
     is_single_step: bool,
 ) -> Exit {
+    // The jump to such an address would fault in the runtime, with its registers.
+    if !is_canonical(resume_address) {
+        return Exit::Fault(Fault::GENERAL_PROTECTION);
+    }
     loop {
         let exit = switch_to_guest(context, memory, resume_address, is_single_step);
         let Exit::Fault(fault) = exit else { return exit };
-        // A jump to an address that is not canonical faults at the jump, which is in the runtime.
-        if resume_address > CALL_GATE {
-            context.registers.rip = resume_address;
-        }
         if fault.signal != libc::SIGSEGV || !code_watch::resolve_fault(fault.address) {
             return exit;
         }

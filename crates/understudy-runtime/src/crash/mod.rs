@@ -1,4 +1,4 @@
-//! The report and the core file of a process that a signal ends, from machine version 4 on.
+//! The report and the core file of a process that a signal ends, from machine version 5 on.
 //!
 //! Every replica writes the same file in the step of the crash, so it is copied, compared and exported
 //! like any written file.
@@ -45,7 +45,7 @@ fn decode_name(thread: &Thread) -> String {
 impl Executor<'_> {
     /// Ends the selected process by the signal of `record`, which its thread `thread_id` has received.
     pub fn terminate_process(&mut self, record: SignalRecord, thread_id: ThreadId) {
-        if self.task.machine_version >= MachineVersion::Fourth
+        if self.task.machine_version >= MachineVersion::Fifth
             && CORE_SIGNALS.contains(&record.number)
         {
             if !self.make_space_resident() {

@@ -1,4 +1,4 @@
-//! The processes of the program, from machine version 4 on. Earlier versions have exactly one.
+//! The processes of the program, from machine version 5 on. Earlier versions have exactly one.
 //!
 //! They share one scheduler and one host address space. Each table has a selected entry, on which the syscall
 //! handlers act: that of the current thread, or briefly that of the receiver of a signal.
@@ -137,7 +137,7 @@ pub struct Space {
 
 impl Executor<'_> {
     pub fn supports_child_processes(&self) -> bool {
-        self.task.machine_version >= MachineVersion::Fourth
+        self.task.machine_version >= MachineVersion::Fifth
     }
 
     /// Returns the id of the selected process.

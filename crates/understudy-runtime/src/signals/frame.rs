@@ -32,7 +32,7 @@ const XSTATE_DESCRIPTION_OFFSET: usize = 464;
 /// frame on a host with AMX. Lazy binding in a handler puts such an area on the alternate stack.
 pub fn get_min_signal_stack_bytes(version: MachineVersion) -> u64 {
     let excess = u64::from(get_host_cpu().xsave_bytes).saturating_sub(EXTENDED_STATE_BYTES as u64);
-    SIGNAL_FRAME_BYTES + if version >= MachineVersion::Fourth { excess } else { 0 }
+    SIGNAL_FRAME_BYTES + if version >= MachineVersion::Fifth { excess } else { 0 }
 }
 
 /// `stack_t`. A size of 0 means that the stack is disabled.

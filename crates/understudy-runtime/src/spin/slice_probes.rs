@@ -10,7 +10,7 @@ use super::{RED_ZONE_BYTES, is_near_pause};
 use crate::cpu::{Context, Exit};
 use crate::executor::Executor;
 use crate::memory::AddressSpace;
-use crate::run::Stop;
+use crate::run::{LAST_PROBE_LENGTH, Stop};
 
 /// The instructions of a probe. A longer cycle just uses up its slices.
 const PROBE_LENGTH: u64 = 512;
@@ -49,6 +49,9 @@ fn run_to_stop(run_thread: impl FnMut() -> Option<Exit>) -> Result<(), Exit> {
 impl Executor<'_> {
     /// Returns why the current thread stops, which has used up its slice.
     pub fn probe_slice_end(&mut self) -> Stop {
+        if self.is_hang_due_while_idle() {
+            return self.probe_before_abort();
+        }
         let thread = self.task.threads.get_current_mut();
         let backoff = &mut thread.slices.probe_backoff;
         if let Some(count) = backoff.remaining_slice_count.checked_sub(1) {
@@ -70,6 +73,19 @@ impl Executor<'_> {
         };
         backoff.remaining_slice_count = backoff.slice_count;
         stop.or_else(|| self.leave_clock_read().map(Stop::Exited)).unwrap_or(Stop::SliceEnd)
+    }
+
+    /// Restarts the hang timeout of the current thread if it is in a long spin. It keeps its slices, since single steps
+    /// through that spin would delay every step.
+    fn probe_before_abort(&mut self) -> Stop {
+        match self.probe_spin(LAST_PROBE_LENGTH) {
+            Some(Stop::Spinning(_)) => {
+                self.task.threads.get_current_mut().slices.slice_count = 0;
+                Stop::SliceEnd
+            }
+            Some(stop) => stop,
+            None => self.leave_clock_read().map_or(Stop::SliceEnd, Stop::Exited),
+        }
     }
 
     /// Runs the current thread from one counted instruction to the next. Returns whether its registers and the top

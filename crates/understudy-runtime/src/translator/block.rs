@@ -10,9 +10,9 @@ use iced_x86::{
     OpAccess, OpKind, Register,
 };
 
+use crate::cpu::MAX_INSTRUCTION_BYTES;
 use crate::memory::{AddressSpace, PAGE_BYTES, RegionKind, align_down};
 
-pub const MAX_INSTRUCTION_BYTES: u64 = 15;
 pub const MAX_INSTRUCTION_COUNT: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -49,7 +49,11 @@ pub const EXIT_TABLE: u64 = WATCHED_COUNT + 16;
 /// The host address at which the thread continues after a refill.
 pub const REFILL_CONTINUATION: u64 = WATCHED_COUNT + 24;
 pub const SAVED_RSP: u64 = WATCHED_COUNT + 32;
-pub const REFILL_STACK_END: u64 = WATCHED_COUNT + 128;
+/// The index of the [`Origin`] of the latest indirect jump, indirect call or return.
+const BRANCH_ORIGIN: u64 = WATCHED_COUNT + 40;
+/// The branches that stand for one interval of the repetition that begins; see [`super::repetition`].
+pub const INTERVAL_COST: u64 = WATCHED_COUNT + 48;
+pub const REFILL_STACK_END: u64 = WATCHED_COUNT + 192;
 
 /// The return addresses that do not fit an immediate operand, in [`CallMode::Jump`].
 const LITERALS: u64 = SAVED_RCX + (4 << 10);
@@ -115,9 +119,11 @@ pub enum ExitKind {
     EarlyCount {
         length: u16,
     },
-    /// A long repetition begins. The code at the offset runs it up to a [`Self::RepetitionEnd`].
+    /// A long repetition begins. The code at the offset runs it once it is charged, and that `distance` bytes later
+    /// runs a part of it up to a [`Self::RepetitionEnd`].
     RepetitionStart {
         element_bytes: u8,
+        distance: u8,
     },
     RepetitionEnd,
     /// The bytes of a block have changed.
@@ -330,6 +336,8 @@ pub struct CodeCache {
     exit_routines: [u64; 3],
     /// The same for the code that first tries to refill a counter.
     refill_routines: [u64; 3],
+    /// The same for the code that first tries to charge a whole repetition.
+    charge_routines: [u64; 3],
     /// `None` in [`CallMode::Jump`].
     call_routines: Option<CallRoutines>,
     /// The next free entry of [`LITERALS`].
@@ -363,6 +371,8 @@ impl CodeCache {
         code.write_relative(JUMP, CALL_GATE);
         let refill_routines = code.write_entry_points();
         code.write_refill_routine(exit_routines[0]);
+        let charge_routines = code.write_entry_points();
+        code.write_charge_routine(exit_routines[0]);
 
         let jump_miss = code.address;
         code.write_store(MISSING_TARGET, R11);
@@ -381,6 +391,7 @@ impl CodeCache {
             code,
             exit_routines,
             refill_routines,
+            charge_routines,
             call_routines,
             literal_address: LITERALS,
             prologues: AddressMap::default(),
@@ -482,6 +493,15 @@ impl CodeCache {
         self.exits[index as usize]
     }
 
+    /// Returns the exit at the start of the charged repetition at `host_address`, if one is there.
+    pub fn find_charged_repetition(&self, host_address: u64) -> Option<CacheExit> {
+        let exit = self.exits.get(self.read_variable(EXIT_INDEX) as u32 as usize).copied();
+        exit.filter(|exit| {
+            matches!(exit.kind, ExitKind::RepetitionStart { .. })
+                && get_address(exit.offset) == host_address
+        })
+    }
+
     pub fn get_exit_table_address(&self) -> u64 {
         self.exits.as_ptr() as u64
     }
@@ -494,6 +514,7 @@ impl CodeCache {
     fn write_stub(&mut self, index: u32, saved: SavedRegisters) {
         let routines = match self.exits[index as usize].kind {
             ExitKind::Count | ExitKind::EarlyCount { .. } => self.refill_routines,
+            ExitKind::RepetitionStart { .. } => self.charge_routines,
             _ => self.exit_routines,
         };
         let routine = match saved {
@@ -574,7 +595,7 @@ impl CodeCache {
     pub fn write_return(&mut self, guest_address: u64, needs_count: bool) {
         let exit = CacheExit::new(guest_address, ExitKind::Count, self.code.address);
         self.code.write_store(SAVED_R11, R11);
-        self.add_origin(guest_address, SavedRegisters::None);
+        self.add_branch_origin(guest_address, SavedRegisters::None);
         self.code.write_bytes(&[0x4c, 0x8b, 0x1c, 0x24]); // mov r11, [rsp]
         let &CallRoutines { uncounted_return, counted_return, .. } = self.get_call_routines();
         if !needs_count {
@@ -664,6 +685,17 @@ impl CodeCache {
             saved_registers,
             follows_early_count: self.has_early_count,
         });
+    }
+
+    /// Like [`Self::add_origin`] for the load of the target of a branch, which [`Self::get_branch_address`] then names.
+    pub fn add_branch_origin(&mut self, guest_address: u64, saved_registers: SavedRegisters) {
+        self.code.write_store_constant(BRANCH_ORIGIN, self.origins.len() as u32);
+        self.add_origin(guest_address, saved_registers);
+    }
+
+    /// Returns the guest address of the branch whose target a table lacks.
+    pub fn get_branch_address(&self) -> u64 {
+        self.origins[self.read_variable(BRANCH_ORIGIN) as usize].guest_address
     }
 
     /// Appends the guest instruction at `guest_address`, which is `bytes`, unchanged.

@@ -7,9 +7,10 @@ use std::arch::global_asm;
 use std::mem::offset_of;
 
 use super::cache::{
-    COUNTERS, CacheExit, CodeCache, CodeWriter, EXIT_INDEX, EXIT_TABLE, R11, RCX,
-    REFILL_CONTINUATION, REFILL_STACK_END, SAVED_RSP, STOP_ADDRESS, WATCHED_COUNT,
+    COUNTERS, CacheExit, CodeCache, CodeWriter, EXIT_INDEX, EXIT_TABLE, INTERVAL_COST, R11, RCX,
+    REFILL_CONTINUATION, REFILL_STACK_END, SAVED_RCX, SAVED_RSP, STOP_ADDRESS, WATCHED_COUNT,
 };
+use super::repetition::ITERATION_INTERVAL;
 use crate::cpu::CODE_CACHE;
 
 pub const COUNTER_COUNT: usize = 16;
@@ -48,6 +49,9 @@ global_asm!(
     continuation = const get_displacement(REFILL_CONTINUATION),
     exit_index = const get_displacement(EXIT_INDEX),
     exit_table = const get_displacement(EXIT_TABLE),
+    interval_cost = const get_displacement(INTERVAL_COST),
+    interval_shift = const ITERATION_INTERVAL.ilog2(),
+    saved_rcx = const get_displacement(SAVED_RCX),
     saved_rsp = const get_displacement(SAVED_RSP),
     stack_end = const get_displacement(REFILL_STACK_END),
     stop_address = const get_displacement(STOP_ADDRESS),
@@ -61,17 +65,32 @@ global_asm!(
 unsafe extern "C" {
     static understudy_refill_start: u8;
     static understudy_refill_end: u8;
+    static understudy_charge_start: u8;
+    static understudy_charge_end: u8;
 }
 
 impl CodeWriter {
     /// Writes the code that is entered for an exhausted counter, with rcx and r11 saved and the exit in
     /// [`EXIT_INDEX`]. It restores both, and continues at the offset of that exit, or else at `exit_routine`.
     pub fn write_refill_routine(&mut self, exit_routine: u64) {
+        let (start, end) = (&raw const understudy_refill_start, &raw const understudy_refill_end);
+        // SAFETY: The symbols delimit constant bytes of `refill.s`.
+        let body = unsafe { std::slice::from_raw_parts(start, end.addr() - start.addr()) };
+        self.write_routine(body, exit_routine);
+    }
+
+    /// The same for the start of a long repetition, which continues if the counters cover all its iterations.
+    pub fn write_charge_routine(&mut self, exit_routine: u64) {
+        let (start, end) = (&raw const understudy_charge_start, &raw const understudy_charge_end);
+        // SAFETY: The symbols delimit constant bytes of `refill.s`.
+        let body = unsafe { std::slice::from_raw_parts(start, end.addr() - start.addr()) };
+        self.write_routine(body, exit_routine);
+    }
+
+    fn write_routine(&mut self, body: &[u8], exit_routine: u64) {
         self.write_constant(R11, COUNTERS);
         self.write_constant(RCX, exit_routine);
-        let (start, end) = (&raw const understudy_refill_start, &raw const understudy_refill_end);
-        // SAFETY: The symbols delimit the constant bytes of `refill.s`.
-        self.write_bytes(unsafe { std::slice::from_raw_parts(start, end.addr() - start.addr()) });
+        self.write_bytes(body);
         self.write_restore_registers();
         self.write_relative(&[0xff, 0x25], REFILL_CONTINUATION); // jmp [variable]
     }

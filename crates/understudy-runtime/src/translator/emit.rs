@@ -7,14 +7,15 @@ use iced_x86::{
     Code, Decoder, DecoderOptions, Instruction, InstructionInfoFactory, Mnemonic, OpKind, Register,
 };
 
-use super::block::{Block, GuestInstruction, InstructionClass, MAX_INSTRUCTION_BYTES};
+use super::block::{Block, GuestInstruction, InstructionClass};
 use super::cache::{
-    CALL_TABLE, CacheExit, CodeCache, ExitKind, JUMP, R11, RCX, RETURN_ADDRESS, SAVED_BASE,
-    SAVED_RCX, SavedRegisters,
+    CALL_TABLE, CacheExit, CodeCache, ExitKind, INTERVAL_COST, JUMP, R11, RCX, RETURN_ADDRESS,
+    SAVED_BASE, SAVED_RCX, SavedRegisters,
 };
 use super::calls::CallMode;
 use super::counters::Counter;
-use super::repetition::{ITERATION_INTERVAL, find_element_bytes};
+use super::repetition::{ITERATION_INTERVAL, find_element_bytes, get_interval_cost};
+use crate::cpu::MAX_INSTRUCTION_BYTES;
 use crate::memory::{AddressSpace, align_down};
 
 /// rsi, rdi, rbx and rbp, or with an extension bit r14, r15, r11 and r13. No instruction uses all four.
@@ -233,11 +234,10 @@ impl Emitter<'_> {
 
     fn emit_plain(&mut self, instruction: &GuestInstruction) {
         let (decoded, bytes) = (&instruction.decoded, self.block.get_bytes(instruction));
-        if let Some(element_bytes) = find_element_bytes(decoded) {
-            self.emit_long_repetition(instruction, element_bytes);
-        }
         // No other thread runs during a `pause`, so it would only make a slice longer.
         if matches!(decoded.mnemonic(), Mnemonic::Nop | Mnemonic::Pause | Mnemonic::Endbr64) {
+        } else if let Some(element_bytes) = find_element_bytes(decoded) {
+            self.emit_repetition(instruction, element_bytes);
         } else if decoded.is_ip_rel_memory_operand() {
             self.emit_relative_operand(instruction);
         } else if instruction.is_counted {
@@ -248,29 +248,42 @@ impl Emitter<'_> {
         }
     }
 
-    /// Leaves the cache before a repetition that has a counted iteration, without changing a flag.
-    fn emit_long_repetition(&mut self, instruction: &GuestInstruction, element_bytes: u8) {
+    /// Emits three copies of a repetition: for a long one that the counters cover, for a part of any other long one,
+    /// and for one without a counted iteration. It changes no flag.
+    fn emit_repetition(&mut self, instruction: &GuestInstruction, element_bytes: u8) {
         const JUMP_BYTES: u64 = 5;
+        const SHORT_JUMP_BYTES: u8 = 2;
         const _: () = assert!(ITERATION_INTERVAL * 16 == 1 << u16::BITS);
-        let (address, code) = (instruction.decoded.ip(), &mut self.cache.code);
+        let (address, bytes) = (instruction.decoded.ip(), self.block.get_bytes(instruction));
+        let code = &mut self.cache.code;
         code.write_store(SAVED_RCX, RCX);
         code.write_bytes(&[0x48, 0x8d, 0x0c, 0xcd, 0, 0, 0, 0]); // lea rcx, [rcx * 8]
         code.write_bytes(&[0x48, 0x8d, 0x0c, 0x09]); // lea rcx, [rcx + rcx]
         code.write_bytes(&[0x66, 0xb9, 0, 0]); // mov cx, 0
-        let is_short = self.cache.code.write_short_jump(0xe3); // jrcxz
+        let is_short = code.write_short_jump(0xe3); // jrcxz
+        code.write_store_constant(INTERVAL_COST, get_interval_cost(element_bytes) as u32);
 
-        let copy_address = self.cache.code.address + JUMP_BYTES;
+        let copy_address = code.address + JUMP_BYTES;
         let mut create_exit = |kind, saved| {
             self.cache.create_exit(CacheExit::new(address, kind, copy_address), saved)
         };
-        let start = create_exit(ExitKind::RepetitionStart { element_bytes }, SavedRegisters::Rcx);
+        let distance = bytes.len() as u8 + SHORT_JUMP_BYTES;
+        let start =
+            create_exit(ExitKind::RepetitionStart { element_bytes, distance }, SavedRegisters::Rcx);
         let end = create_exit(ExitKind::RepetitionEnd, SavedRegisters::None);
         self.cache.code.write_relative(JUMP, start);
         self.cache.add_origin(address, SavedRegisters::None);
-        self.cache.code.write_bytes(self.block.get_bytes(instruction));
+        self.cache.code.write_bytes(bytes);
+        let is_finished = self.cache.code.write_short_jump(0xeb); // jmp
+
+        self.cache.add_origin(address, SavedRegisters::None);
+        self.cache.code.write_bytes(bytes);
         self.cache.code.write_relative(JUMP, end);
+
         self.cache.code.bind_label(is_short);
         self.cache.code.write_load(RCX, SAVED_RCX);
+        self.cache.copy_instruction(address, bytes);
+        self.cache.code.bind_label(is_finished);
     }
 
     /// Emits an instruction whose memory operand is relative to `rip`, and so out of reach from the cache.
@@ -336,7 +349,7 @@ impl Emitter<'_> {
         let (decoded, bytes) = (&instruction.decoded, self.block.get_bytes(instruction));
         self.cache.code.write_save_registers();
         if instruction.class == InstructionClass::Return {
-            self.cache.add_origin(decoded.ip(), SavedRegisters::None);
+            self.cache.add_branch_origin(decoded.ip(), SavedRegisters::None);
             return self.cache.code.write_bytes(&[0x4c, 0x8b, 0x1c, 0x24]); // mov r11, [rsp]
         }
         let opcode_index = bytes.iter().position(|&byte| byte == 0xff).expect("it has that opcode");
@@ -355,7 +368,7 @@ impl Emitter<'_> {
             encoding.extend([0x4c | rex, 0x8b, bytes[opcode_index + 1] & 0xc7 | 3 << 3]);
             encoding.extend(&bytes[opcode_index + 2..]);
         }
-        self.cache.add_origin(decoded.ip(), SavedRegisters::RcxAndR11);
+        self.cache.add_branch_origin(decoded.ip(), SavedRegisters::RcxAndR11);
         self.cache.code.write_bytes(&encoding);
     }
 
@@ -363,7 +376,7 @@ impl Emitter<'_> {
         let decoded = &instruction.decoded;
         if decoded.code() == Code::Retnq && !needs_count {
             self.cache.code.write_save_registers();
-            self.cache.add_origin(decoded.ip(), SavedRegisters::None);
+            self.cache.add_branch_origin(decoded.ip(), SavedRegisters::None);
             self.cache.code.write_bytes(&[0x41, 0x5b]); // pop r11
             return self.cache.code.write_lookup();
         }

@@ -18,7 +18,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use iced_x86::InstructionInfoFactory;
 
-use self::block::{Block, InstructionClass, MAX_INSTRUCTION_BYTES};
+use self::block::{Block, InstructionClass};
 pub use self::cache::get_memory_bound;
 use self::cache::{
     Breakpoint, CALL_MISS_INDEX, CALL_TABLE, CodeCache, EXIT_INDEX, ExitKind, JUMP_MISS_INDEX,
@@ -26,8 +26,9 @@ use self::cache::{
 };
 use self::calls::CallMode;
 use self::emit::Emitter;
+use self::repetition::get_repetition_cost;
 pub use self::stress::enable_stress_mode;
-use crate::cpu::{self, Context, Exit};
+use crate::cpu::{self, Context, Exit, Fault, MAX_INSTRUCTION_BYTES, decode_at_address};
 use crate::memory::{AddressSpace, align_down, code_watch};
 
 /// A page that changes this often in one period is no longer watched. Its blocks check their bytes instead.
@@ -224,12 +225,12 @@ impl Translator {
     ) -> Dispatch {
         let (cache, _) = self.cache.as_deref_mut().expect("resolve_block has created the cache");
         cache.set_remaining_count(*remaining_count, self.stop_address);
-        let (mut breakpoint, mut follows_early_count) = (None, false);
+        let (mut breakpoint, mut follows_early_count, mut refund) = (None, false, 0);
         let dispatch = loop {
             let exit = cpu::run_translation(context, memory, host_address);
             let registers = &mut context.registers;
             if exit == Exit::GateCall {
-                match leave_cache(cache, context, &mut breakpoint) {
+                match leave_cache(cache, context, memory, &mut breakpoint) {
                     Break(dispatch) => break dispatch,
                     Continue(offset) => host_address = get_address(offset),
                 }
@@ -242,6 +243,17 @@ impl Translator {
                     break Dispatch::Stop(Some(exit));
                 }
                 (Exit::Tick, _) => host_address = registers.rip,
+                // The rest of the repetition is refunded, and faults again in a counted part.
+                (Exit::Fault(_), _)
+                    if let Some(start) = cache.find_charged_repetition(registers.rip)
+                        && let ExitKind::RepetitionStart { element_bytes, distance } =
+                            start.kind =>
+                {
+                    let host_address = registers.rip + u64::from(distance);
+                    registers.rip = start.target;
+                    refund = get_repetition_cost(registers.rcx, element_bytes);
+                    break Dispatch::Repeat { host_address, element_bytes };
+                }
                 // The native instruction raises the exact fault, or writes the code that was protected.
                 (Exit::Fault(fault), Some(origin)) => {
                     code_watch::resolve_fault(fault.address);
@@ -253,7 +265,8 @@ impl Translator {
                 _ => panic!("translated code at {:#x} stopped with {exit:x?}", registers.rip),
             }
         };
-        *remaining_count = cache.get_remaining_count(follows_early_count || breakpoint.is_some());
+        *remaining_count =
+            cache.get_remaining_count(follows_early_count || breakpoint.is_some()) + refund;
         dispatch
     }
 }
@@ -263,6 +276,7 @@ impl Translator {
 fn leave_cache(
     cache: &mut CodeCache,
     context: &mut Context,
+    memory: &AddressSpace,
     breakpoint: &mut Option<Breakpoint>,
 ) -> ControlFlow<Dispatch, u32> {
     let (index, registers) = (cache.read_variable(EXIT_INDEX) as u32, &mut context.registers);
@@ -272,6 +286,13 @@ fn leave_cache(
     cache.restore_registers(SavedRegisters::RcxAndR11, registers);
     if let JUMP_MISS_INDEX | CALL_MISS_INDEX = index {
         registers.rip = cache.read_variable(MISSING_TARGET);
+        if !cpu::is_canonical(registers.rip) {
+            // The CPU faults at the branch, which translated code has completed.
+            registers.rip = cache.get_branch_address();
+            let increment = decode_at_address(memory, registers.rip).stack_pointer_increment();
+            registers.rsp = registers.rsp.wrapping_sub_signed(increment.into());
+            return Break(Dispatch::Stop(Some(Exit::Fault(Fault::GENERAL_PROTECTION))));
+        }
         let table = if index == JUMP_MISS_INDEX { JUMP_TABLE } else { CALL_TABLE };
         return Break(Dispatch::AddTarget { table });
     }
@@ -287,8 +308,9 @@ fn leave_cache(
             *breakpoint = Some(cache.insert_breakpoint(exit.offset + u32::from(length), index));
             return Continue(exit.offset);
         }
-        ExitKind::RepetitionStart { element_bytes } => {
-            Dispatch::Repeat { host_address: get_address(exit.offset), element_bytes }
+        ExitKind::RepetitionStart { element_bytes, distance } => {
+            let host_address = get_address(exit.offset + u32::from(distance));
+            Dispatch::Repeat { host_address, element_bytes }
         }
         ExitKind::RepetitionEnd => Dispatch::Enter,
         ExitKind::ChangedCode => {

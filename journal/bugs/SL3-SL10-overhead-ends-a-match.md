@@ -1,0 +1,27 @@
+# SL3 and SL10: an idle spin or a loop of `memset` ended the match as hung
+
+**Found** by an independent test of `2517e9da`: `cases/slices/long_spin_abort.py` and `short_fill_slowdown.py`.
+
+**How it showed.** A worker that polled 256 empty queues was aborted after 60 s. A `memset` of 4 KiB took 14 to 19 times as long in a translated thread, so a job of 8 s was aborted too.
+
+**Cause of SL3.** A slice end probes for spins of 512 instructions, and a longer one counted towards the hang timeout. [Background jobs](../native-threads.md#hangs-and-overload) were already exempt, so the case passed.
+But that needs a tick thread that is blocked. Two variants remained: a server that waits for its first input without a timeout, and a tick that is always late.
+
+**Fix.** Every tick restarts the hang timeout of all threads. Before an abort, while a timer or an input can still wake a thread, the runtime probes for a spin of 16,384 instructions, and restarts the timeout if it finds one.
+
+**Rejected.** Suspending the long spin, as `fea19856` did, costs a single step for each of its instructions whenever another thread has run: several milliseconds in each step. So it keeps its slices, and uses the idle time of its core, as on Linux.
+
+**Cause of SL10.** From 4,096 elements on, a repetition left the code cache before and after it ran, each time with a save and a restore of the vector state.
+
+**Fix.** A routine in the cache subtracts the whole cost if the counters cover it. A fault refunds the rest, and takes the old path. Slices end where they did, so no machine version is involved.
+
+| Version | 4 KiB fills, against native |
+|---|---|
+| Before | 14.3 times |
+| With `pushf`, and a division of all counters each time | 2.7 times |
+| With `lahf`, and the instruction's own counter first | 1.5 to 1.9 times |
+
+**Limit.** The hang timeout counts translated CPU time. A thread for which the tick waits, and which makes no syscall for over 20 native seconds, can still reach it.
+
+**Tests.** `a_long_idle_spin_is_no_hang_while_a_thread_waits_for_inputs`, `a_job_is_no_hang_while_a_tick_that_never_blocks_sends_updates`, `an_endless_computation_without_a_tick_is_a_hang`.
+`check_short_repetitions` in `unusual_instructions.c` and the fixture `machine_4/slices` check the counts. Only the case measures the speed.
