@@ -29,7 +29,8 @@ static void count_branches(void) {
 
 static void count_syscalls(void) {
     while (!state.is_stopped) {
-        if (++state.counts[1] % (state.counts[1] < 2000000 ? 1000 : 40) == 0) CALL(SYS_getppid);
+        long count = ++state.counts[1];
+        if (count % (count < 2000000 ? 1000 : 40) == 0) CALL(SYS_getppid);
     }
     CALL(SYS_exit, 0);
 }
