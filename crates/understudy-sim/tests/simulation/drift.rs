@@ -378,11 +378,8 @@ fn primary_that_drifts_in_every_tick_can_migrate() {
         assert_each(&run_layouts(&layouts, &faults), |it| {
             let primary = it.records[0].member_hosts[0];
             it.records.iter().any(|record| {
-                // A destination that is the only member with a recent copy takes over itself.
-                let has_moved = !record.member_hosts[..2].contains(&primary)
-                    || destination == Some(record.member_hosts[0]);
                 record.stored_at < (DAMAGE_TIME + 16_000) * MILLISECOND
-                    && has_moved
+                    && !record.member_hosts[..2].contains(&primary)
                     && destination.is_none_or(|host| record.member_hosts.contains(&host))
             })
         });

@@ -2,14 +2,16 @@
 
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_sim::scenario::Target::{Backup, Host, Member, Primary, Spare};
-use understudy_sim::scenario::{Copies, Fault, MEBIBYTE, PlannedFault, Scenario, Target};
+use understudy_sim::scenario::{
+    Copies, Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, Target,
+};
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, StoredRecord, run_scenario};
 
-use crate::plans::{START, plan_fault};
+use crate::plans::{SETTLED_TIME, START, plan_fault};
 use crate::variants::{
     SEED_COUNT, assert_each, assert_failovers, assert_freeze, assert_reconfigurations, run_faults,
-    run_variants,
+    run_variants, run_with_copies,
 };
 
 const MIGRATION: Fault = Fault::Migrate { destination: None };
@@ -66,6 +68,20 @@ fn members_stay_in_the_rack_that_the_operator_has_named() {
         plan_fault(START + 15_000, Host(1), Fault::Pause, 1),
     ];
     assert_each(&run_in_two_racks(&faults), |it| it.member_hosts[..2] == [0, 2]);
+}
+
+#[test]
+fn migration_continues_after_its_target_has_taken_over() {
+    let arbiter_loss = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+    let faults = [
+        // Only host 3 can then take over.
+        plan_fault(SETTLED_TIME, Host(1), arbiter_loss, 5_000),
+        plan_fault(SETTLED_TIME, Host(2), arbiter_loss, 5_000),
+        plan_fault(SETTLED_TIME + 3_000, Primary, Fault::Migrate { destination: Some(3) }, 1_500),
+    ];
+    assert_each(&run_with_copies(Copies::Four, 4, &faults), |it| {
+        it.member_hosts[0] == 3 && it.member_hosts[1] != 0
+    });
 }
 
 /// Returns a backup that stalls while no third host runs, and recovers before the primary can seal.

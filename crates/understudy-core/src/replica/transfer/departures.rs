@@ -40,7 +40,8 @@ struct Request {
     plan: Option<Departure>,
     /// The revision of the record for which `plan` was made.
     planned_revision: Revision,
-    /// Whether the host that `plan` names has come to precede this replica in the record.
+    /// Whether the host that `plan` names has come to precede this replica in the record, and this replica is
+    /// neither the primary nor the backup.
     is_complete: bool,
 }
 
@@ -150,15 +151,17 @@ impl Replica {
         let target =
             configuration.members.iter().enumerate().find(|it| Some(&*it.1.host.name) == name);
         let has_passed = target.zip(index).is_some_and(|(target, index)| target.0 < index);
-        // The spare that was to become the backup may have had to take over instead.
-        let is_unnamed_backup = request.departure == Departure::Migration(None) && index == Some(1);
-        let is_complete = request.is_complete || (has_passed && !is_unnamed_backup);
+        // The target may have had to take over instead of becoming the backup. This member then needs another one.
+        let is_complete = request.is_complete || (has_passed && index != Some(1));
+        let can_choose_target = request.departure == Departure::Migration(None)
+            || request.plan.as_ref() != Some(&request.departure)
+            || has_passed;
         let is_target_lost = name.is_some()
             && (has_passed || target.is_none_or(|it| !can_stay(context.environment, &it.1.host)));
         // The free host may have taken a further member meanwhile.
         let revision = configuration.revision;
         let is_outdated = name.is_none() && request.planned_revision != revision;
-        let needs_plan = request.departure == Departure::Migration(None)
+        let needs_plan = can_choose_target
             && !is_complete
             && (request.plan.is_none() || is_target_lost || is_outdated);
         let plan = needs_plan.then(|| self.plan_migration(context, index));
