@@ -1,4 +1,4 @@
-"""Matches play through a rolling upgrade from the previous release, with its command, proxy and client library.
+"""Matches play through a rolling upgrade from an earlier release, with its command, proxy and client library.
 
 Needs UNDERSTUDY_BINARY, and a build of that release in UNDERSTUDY_OLD_BINARY with libunderstudy_capi.so
 beside it. Hosts crash during and after the upgrade, and one is finally rolled back.
@@ -22,6 +22,9 @@ class Upgrade:
     def __init__(self, directory):
         self.fleet, self.pool, self.players = Fleet(directory, 7), PlayerPool(), {}
         self.next_port = 21000
+        host = json.loads(self.fleet.run_command("host", "list", "--json").stdout)[0]
+        # Release fea19856 reads no record with more than two members.
+        self.reads_quorum_records = not host["compatibility_class"].startswith("peer4-")
 
     def start_match(self, name, *options):
         """Starts a match with a UDP player, a TCP player and one behind a proxy."""
@@ -107,8 +110,12 @@ def run_mixed_fleet(upgrade):
     for name in ("new", "old-1"):
         upgrade.crash_hosts([upgrade.show_match(name)["primary"]])
         upgrade.assert_equal_listings()
-    details = upgrade.show_match("new")
-    assert (len(details["members"]), details["shortage_cause"]) == (2, "previous_release"), details
+    if upgrade.reads_quorum_records:
+        upgrade.wait_for_members("new", 4)
+    else:
+        details = upgrade.show_match("new")
+        assert len(details["members"]) == 2, details
+        assert details["shortage_cause"] == "previous_release", details
     for path, body in [("tokens", {}), ("signal", {"signal": 10})]:
         response = fleet.request_api("host-7", "POST", f"/v1/matches/new/{path}", body)
         assert response[0] in (200, 204), response
@@ -131,18 +138,19 @@ def run_rollback(upgrade):
         fleet.kill_node(host)
         fleet.start_node(host)
     assert wait_until(lambda: all(map(fleet.is_ready, members[:2])), 40, 0.2)
-    assert "new" not in [
-        it["name"] for it in fleet.request_api(old_host, "GET", "/v1/matches")[1]["matches"]
-    ]
+    listed = fleet.request_api(old_host, "GET", "/v1/matches")[1]["matches"]
+    end_times = [it["ended_at"] for it in listed if it["name"] == "new"]
+    assert end_times == [None] * upgrade.reads_quorum_records, listed
     start = {"name": "new", "program": fleet.game_path, "udp_ports": [1], "primary_host": old_host}
-    for method, path, body in [
-        ("GET", "/new", None),
-        ("POST", "/new/stop", {}),
-        ("DELETE", "/new", None),
-        ("POST", "", start),
-    ]:
+    requests = [("DELETE", "/new", None), ("POST", "", start)]
+    if not upgrade.reads_quorum_records:
+        requests += [("GET", "/new", None), ("POST", "/new/stop", {})]
+    for method, path, body in requests:
         response = fleet.request_api(old_host, method, f"/v1/matches{path}", body)
-        assert response[0] >= 400 and "format version 3" in response[1]["message"], response
+        if upgrade.reads_quorum_records:
+            assert response[0] == 409, response
+        else:
+            assert response[0] >= 400 and "format version 3" in response[1]["message"], response
     for host in members[2:]:
         fleet.signal_node(host, signal.SIGCONT)
     # The pause of all members is no failover.

@@ -156,6 +156,19 @@ fn reads_and_writes_the_records_of_release_fea19856() {
 }
 
 #[test]
+fn reads_and_writes_the_records_of_release_2517e9da() {
+    let fixture = include_str!("release_2517e9da/records.txt");
+    let matches = assert_round_trips::<MatchRecord>(fixture);
+    assert_eq!(matches["duel"].list_members().count(), 2);
+    assert!(matches["ended"].end.as_ref().unwrap().manifest.as_ref().unwrap().files.is_ok());
+    let value = fixture.lines().find_map(|line| line.strip_prefix("understudy/status/duel "));
+    let status = MatchStatus::decode_record(value.unwrap().as_bytes()).unwrap();
+    assert_eq!(status.spare_host.as_deref(), Some("game-5"));
+    assert_eq!(assert_round_trips::<HostRecord>(fixture)["game-1"].retention_seconds, 7_200);
+    assert_eq!(assert_round_trips::<HostLiveness>(fixture).len(), 6);
+}
+
+#[test]
 fn reads_and_writes_the_records_of_release_0_3_0() {
     let fixture = include_str!("release_0_3_0/records.txt");
     let matches = assert_round_trips::<MatchRecord>(fixture);

@@ -17,6 +17,10 @@ fn derives_the_secrets_of_released_connect_tokens() {
             include_str!("release_fea19856/cluster.key"),
             include_str!("release_fea19856/connect_token"),
         ),
+        (
+            include_str!("release_2517e9da/cluster.key"),
+            include_str!("release_2517e9da/connect_token"),
+        ),
         (KEY_OF_0_3_0, include_str!("release_0_3_0/connect_token")),
     ] {
         let token: ConnectToken = token_text.parse().unwrap();

@@ -7,6 +7,7 @@ mod etcd;
 mod race;
 mod refusals;
 mod release_0_2_0;
+mod release_2517e9da;
 mod shards;
 mod shared_scans;
 mod support;

@@ -2,7 +2,7 @@
 
 mod import;
 mod reconciler;
-mod release_0_3_0;
+mod released_copies;
 mod repairs;
 mod schedule;
 mod store;

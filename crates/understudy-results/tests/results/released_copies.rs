@@ -1,4 +1,4 @@
-//! The directory in which release 0.3.0 has stored the results of an ended match. It never changes.
+//! The directories in which releases have stored the results of an ended match. They never change.
 
 use std::process::Command;
 
@@ -6,9 +6,6 @@ use understudy_protocol::records::{MatchRecord, ResultDigest, StoredRecord};
 use understudy_testing::expect_success;
 
 use super::*;
-
-/// Each chunk has a checksum that covers this identifier.
-const STORED_MATCH_ID: MatchId = MatchId(0x6172_5040_f66b_533b);
 
 fn compute_digest(bytes: &[u8]) -> ResultDigest {
     let mut hasher = DigestWriter::default();
@@ -18,14 +15,21 @@ fn compute_digest(bytes: &[u8]) -> ResultDigest {
 
 #[test]
 fn reads_the_results_that_the_manifest_of_the_stored_record_names() {
+    check_stored_copy("release_2517e9da", MatchId(0x63cc_d65f_17e5_1d2c));
+    check_stored_copy("release_0_3_0", MatchId(0x6172_5040_f66b_533b));
+}
+
+/// Each chunk has a checksum that covers `match_id`.
+fn check_stored_copy(release: &str, match_id: MatchId) {
     let state = tempfile::tempdir().unwrap();
-    let directory = state.path().join(format!("results/{STORED_MATCH_ID}"));
+    let directory = state.path().join(format!("results/{match_id}"));
     std::fs::create_dir_all(&directory).unwrap();
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/results/release_0_3_0/ended");
+    let source =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/results/{release}/ended"));
     expect_success(Command::new("cp").arg("-rT").args([&source, &directory]));
 
     let store = Store::open_store(state.path()).unwrap();
-    let copy = store.find_copy(STORED_MATCH_ID).unwrap();
+    let copy = store.find_copy(match_id).unwrap();
     copy.load_inventory(&|| ()).unwrap();
     assert_eq!(copy.read_stored_names().unwrap(), ["ended"]);
     // That release has not synced this file, so a power loss can leave it empty.
