@@ -94,7 +94,8 @@ class Matchmaker:
                     if match.get("code") == "not_found" or match["ended_at"]:
                         self.finish_match(name, match.get("state", "ended"))
             for event in page["events"]:
-                if event["type"] in ("ended", "lost"):
+                # The hosts of a match whose loss is not final can return.
+                if event["type"] == "ended" or (event["type"] == "lost" and event["is_final"]):
                     self.finish_match(event["match"], event["type"])
             cursor = page["cursor"]
 

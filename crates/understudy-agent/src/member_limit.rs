@@ -22,23 +22,32 @@ fn has_previous_release(hosts: &[HostSummary]) -> bool {
     })
 }
 
+/// Returns whether one of `hosts` could take a copy of a match that has a member on `member_host`, and all on
+/// `member_names`.
+pub(crate) fn has_free_host(
+    member_host: &HostRecord,
+    member_names: &[String],
+    hosts: &[HostSummary],
+) -> bool {
+    hosts.iter().any(|host| {
+        host.health != PeerHealth::Failed
+            && !member_names.contains(&host.record.identity.name)
+            && find_refusal_reason(member_host, &host.record, host.load).is_none()
+    })
+}
+
 /// Returns why a match that has a member on `member_host`, and all on `member_names`, has no further one.
 pub(crate) fn find_shortage_cause(
     member_host: &HostRecord,
     member_names: &[String],
     hosts: &[HostSummary],
 ) -> ShortageCause {
-    let is_target = |host: &HostSummary| {
-        host.health != PeerHealth::Failed
-            && !member_names.contains(&host.record.identity.name)
-            && find_refusal_reason(member_host, &host.record, host.load).is_none()
-    };
     if member_names.len() >= 2
         && !is_previous_release(&member_host.compatibility_class)
         && has_previous_release(hosts)
     {
         ShortageCause::PreviousRelease
-    } else if hosts.iter().any(is_target) {
+    } else if has_free_host(member_host, member_names, hosts) {
         ShortageCause::Pending
     } else {
         ShortageCause::NoHost

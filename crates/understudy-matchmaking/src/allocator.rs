@@ -201,9 +201,11 @@ impl MatchStore {
             return Err(ErrorCode::Conflict.create_error(message).into());
         }
         let lifecycle = read_own_lifecycle(&self.arbiter, &match_name, match_id).await?.value;
-        if lifecycle.former_allocations.contains(&keys.allocation_name) {
+        // After a data loss, another key may hold the match.
+        if lifecycle.is_unverified || lifecycle.former_allocations.contains(&keys.allocation_name) {
+            let verb = if lifecycle.is_unverified { "may have" } else { "has" };
             let message = format!(
-                "the idempotency key has allocated match {match_name}, which has since returned to its pool"
+                "the idempotency key has allocated match {match_name}, which {verb} since returned to its pool"
             );
             return Err(ErrorCode::Conflict.create_error(message).into());
         }

@@ -14,6 +14,7 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
 use crate::error::StoreError;
+use crate::pool::compute_hash;
 use crate::store::{MatchStore, read_or_default};
 
 /// A page ends with the segment in which it reaches this length.
@@ -63,17 +64,31 @@ impl StoredRecord for StoredEvent {
     const KEY_PREFIX: &'static str = "events/";
 }
 
-/// A position: after the events of earlier revisions, and after `event_count` events of `revision`.
+/// A position: after the events of earlier revisions, and after `event_count` events of `revision`. With an
+/// `event_count` of 0 it is the start of the segment, and `revision` only dates the cursor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Cursor {
     segment_index: u64,
     revision: Revision,
     event_count: u64,
+    /// The hash of the random key of the event before the position. A store that was rolled back issues its
+    /// revisions again, also if no agent detects that, so only this proves that later events follow the same history.
+    key_hash: u64,
 }
+
+impl Cursor {
+    fn from_segment_start(segment_index: u64, revision: Revision) -> Self {
+        Self { segment_index, revision, event_count: 0, key_hash: 0 }
+    }
+}
+
+/// Events, each with the position after it.
+type PositionedEvents = Vec<(Cursor, Event)>;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:x}-{:x}-{:x}", self.segment_index, self.revision.0, self.event_count)
+        let Self { segment_index, revision: Revision(revision), event_count, key_hash } = self;
+        write!(formatter, "{segment_index:x}-{revision:x}-{event_count:x}-{key_hash:x}")
     }
 }
 
@@ -81,10 +96,10 @@ impl FromStr for Cursor {
     type Err = StoreError;
 
     fn from_str(text: &str) -> Result<Self, StoreError> {
-        let numbers = text.splitn(3, '-').map(|part| u64::from_str_radix(part, 16).ok());
+        let numbers = text.splitn(4, '-').map(|part| u64::from_str_radix(part, 16).ok());
         match Vec::from_iter(numbers)[..] {
-            [Some(segment_index), Some(revision @ 1..), Some(event_count)] => {
-                Ok(Self { segment_index, revision: Revision(revision), event_count })
+            [Some(segment_index), Some(revision @ 1..), Some(event_count), Some(key_hash)] => {
+                Ok(Self { segment_index, revision: Revision(revision), event_count, key_hash })
             }
             _ => Err(StoreError::Invalid(format!(
                 "invalid cursor {:?}: expected the cursor of an event or a page",
@@ -171,36 +186,74 @@ impl MatchStore {
         Ok(self.advisory_arbiter.list_records(options).await?)
     }
 
+    /// Returns the events of a segment in their order, or only those from `first_revision` on.
+    async fn read_segment(
+        &self,
+        segment_index: u64,
+        first_revision: Option<Revision>,
+    ) -> Result<PositionedEvents, StoreError> {
+        let changed_since = first_revision.map(|revision| Revision(revision.0 - 1));
+        let RecordList { mut records, revision: listed_revision, .. } =
+            self.list_segment(segment_index, changed_since).await?;
+        // A later page of the listing may have later events than an earlier one has missed.
+        records.retain(|(_, event)| event.revision <= listed_revision);
+        records.sort_by_key(|(_, event)| event.revision);
+        let mut cursor = Cursor::from_segment_start(segment_index, Revision(0));
+        let add_cursor =
+            |(name, Versioned { value: StoredEvent(event), revision }): (String, _)| {
+                let event_count =
+                    if revision == cursor.revision { cursor.event_count + 1 } else { 1 };
+                let key_hash = u64::from_str_radix(&compute_hash(&name)[..8], 16)
+                    .expect("a hash is hexadecimal");
+                cursor = Cursor { segment_index, revision, event_count, key_hash };
+                (cursor, Event { cursor: cursor.to_string(), ..event })
+            };
+        Ok(records.into_iter().map(add_cursor).collect())
+    }
+
+    /// Returns the events of the current segment and of the one before it, which is never empty.
+    async fn read_latest_events(&self, head: LogHead) -> Result<PositionedEvents, StoreError> {
+        let mut events = Vec::new();
+        for segment_index in head.current_index.saturating_sub(1)..=head.current_index {
+            if segment_index >= head.first_index {
+                events.extend(self.read_segment(segment_index, None).await?);
+            }
+        }
+        Ok(events)
+    }
+
     /// Returns the next events from `start` on. It fails with [`ErrorCode::CursorExpired`] if any may be missing.
     pub async fn read_events(&self, start: EventStart<'_>) -> Result<EventPage, StoreError> {
         loop {
             let head = self.read_log_head().await?.value;
             let next_revision = self.arbiter.get_observed_revision().get_next();
-            let (segment_index, revision, event_count) = match start {
-                EventStart::Oldest => (head.first_index, Revision(1), 0),
-                EventStart::Latest => (head.current_index, next_revision, 0),
-                EventStart::After(text) => {
-                    let Cursor { segment_index, revision, event_count } = text.parse()?;
-                    (segment_index, revision, event_count)
+            let oldest = Cursor::from_segment_start(head.first_index, next_revision);
+            let first = match start {
+                EventStart::Oldest => oldest,
+                EventStart::Latest => {
+                    self.read_latest_events(head).await?.last().map_or(oldest, |it| it.0)
                 }
+                EventStart::After(text) => text.parse()?,
             };
-            let first = Cursor { segment_index, revision, event_count };
             let page = self.read_page(first, head.current_index).await?;
             // A segment leaves the head before its keys are deleted.
             let is_deleted = first.segment_index < self.read_log_head().await?.value.first_index;
-            let is_after = matches!(start, EventStart::After(_));
-            let cause = if !self.arbiter.is_current_revision(next_revision)
-                || (is_after && !self.arbiter.is_current_revision(first.revision))
-            {
-                "the arbiter has lost data"
-            } else if first.segment_index > head.current_index || first.revision > next_revision {
-                "it is from another cluster, or the arbiter has lost data"
-            } else if is_deleted {
-                "later events have been deleted"
-            } else {
-                return Ok(page);
+            let cause = match page {
+                _ if !self.arbiter.is_current_revision(next_revision)
+                    || !self.arbiter.is_current_revision(first.revision) =>
+                {
+                    "the arbiter has lost data"
+                }
+                _ if is_deleted => "later events have been deleted",
+                Some(page)
+                    if first.segment_index <= head.current_index
+                        && (first.event_count > 0 || first.revision <= next_revision) =>
+                {
+                    return Ok(page);
+                }
+                _ => "it is from another cluster, or the arbiter has lost data",
             };
-            if is_after {
+            if matches!(start, EventStart::After(_)) {
                 return Err(create_expiry_error(first, cause));
             }
         }
@@ -208,44 +261,32 @@ impl MatchStore {
 
     /// Returns up to `event_count` of the latest events, the latest first.
     pub async fn list_recent_events(&self, event_count: usize) -> Result<Vec<Event>, StoreError> {
-        let head = self.read_log_head().await?.value;
-        let (segment_index, mut events) = (head.current_index, Vec::new());
-        for segment_index in segment_index.saturating_sub(1)..=segment_index {
-            let first = Cursor { segment_index, revision: Revision(1), event_count: 0 };
-            events.extend(self.read_page(first, segment_index).await?.events);
-        }
-        Ok(events.into_iter().rev().take(event_count).collect())
+        let events = self.read_latest_events(self.read_log_head().await?.value).await?;
+        Ok(events.into_iter().rev().take(event_count).map(|(_, event)| event).collect())
     }
 
-    async fn read_page(&self, first: Cursor, last_index: u64) -> Result<EventPage, StoreError> {
-        let (mut events, mut segment_index) = (Vec::new(), first.segment_index);
-        loop {
-            // A cursor can have a later revision than events of a segment that its reader did not know yet.
-            let is_first = segment_index == first.segment_index;
-            let changed_since = is_first.then_some(Revision(first.revision.0 - 1));
-            let RecordList { mut records, revision: listed_revision, .. } =
-                self.list_segment(segment_index, changed_since).await?;
-            // A later page of the listing may have later events than an earlier one has missed.
-            records.retain(|(_, event)| event.revision <= listed_revision);
-            records.sort_by_key(|(_, event)| event.revision);
-            let mut cursor = Cursor { segment_index, revision: Revision(0), event_count: 0 };
-            for (_, Versioned { value: StoredEvent(event), revision }) in records {
-                let event_count = if revision == cursor.revision { cursor.event_count } else { 0 };
-                cursor = Cursor { segment_index, revision, event_count: event_count + 1 };
-                if !is_first || revision != first.revision || cursor.event_count > first.event_count
-                {
-                    events.push(Event { cursor: cursor.to_string(), ..event });
-                }
-            }
-            let has_more = segment_index < last_index;
-            if !has_more {
-                cursor = Cursor { revision: listed_revision.get_next(), event_count: 0, ..cursor };
-            }
-            if !has_more || events.len() >= PAGE_EVENT_COUNT {
-                return Ok(EventPage { events, cursor: cursor.to_string(), has_more });
-            }
-            segment_index += 1;
+    /// Returns the events after `first`, or `None` if the log lacks the event before that position.
+    async fn read_page(
+        &self,
+        first: Cursor,
+        last_index: u64,
+    ) -> Result<Option<EventPage>, StoreError> {
+        let first_revision = (first.event_count > 0).then_some(first.revision);
+        let mut events = self.read_segment(first.segment_index, first_revision).await?;
+        if first_revision.is_some() {
+            let Some(index) = events.iter().position(|it| it.0 == first) else { return Ok(None) };
+            events.drain(..=index);
         }
+        let mut segment_index = first.segment_index;
+        while segment_index < last_index && events.len() < PAGE_EVENT_COUNT {
+            segment_index += 1;
+            events.extend(self.read_segment(segment_index, None).await?);
+        }
+        Ok(Some(EventPage {
+            cursor: events.last().map_or(first, |it| it.0).to_string(),
+            events: events.into_iter().map(|(_, event)| event).collect(),
+            has_more: segment_index < last_index,
+        }))
     }
 
     /// Closes the current segment if it is full, and deletes the segments beyond `retention`. Any number of

@@ -40,7 +40,7 @@ pub trait Fleet: Send + Sync + 'static {
     /// Returns this agent.
     fn get_own_agent(&self) -> AgentId;
 
-    /// Returns the agents that seem to run and can keep pools, this one included.
+    /// Returns the agents that seem to run and can keep pools.
     fn list_running_agents(&self) -> Vec<AgentId>;
 
     /// Returns the match `name`.
@@ -272,7 +272,10 @@ impl<F: Fleet> Keeper<F> {
             }
             Ok(summary) => (FailureKind::Start, describe_early_exit(&summary)),
             Err(error) => match error.code {
-                ErrorCode::ArbiterUnavailable => return Err(error.into()),
+                // That says nothing about the template, and the attempt of another keeper may succeed.
+                ErrorCode::ArbiterUnavailable | ErrorCode::HostUnavailable => {
+                    return Err(error.into());
+                }
                 ErrorCode::NoCapacity => (FailureKind::Capacity, error.message),
                 _ => (FailureKind::Start, error.message),
             },
@@ -323,7 +326,9 @@ impl<F: Fleet> Keeper<F> {
             let mut transaction = self.store.arbiter.begin_transaction();
             // A keeper that was paused must not retire the matches of a later template.
             transaction.require_revision::<PoolRecord>(&self.pool, pool_revision);
-            let next = Lifecycle { phase: Phase::Shutdown, is_retired: true, ..lifecycle.clone() };
+            // A match that has returned to its pool keeps the results of its games, and its idempotency keys.
+            let is_retired = lifecycle.allocated_at.is_none();
+            let next = Lifecycle { phase: Phase::Shutdown, is_retired, ..lifecycle.clone() };
             self.store.commit_lifecycle(transaction, name, &current, next).await?;
         }
         Ok(())
@@ -418,6 +423,19 @@ impl MatchStore {
             it.slot.is_some() && matches!(it.phase, Phase::Ready | Phase::Reserved)
         };
         self.shut_down_match(name, is_warm).await
+    }
+
+    /// Frees the slot of a match that the caller is about to stop, so that no allocation takes it meanwhile.
+    pub async fn withdraw_match(&self, name: &str, id: MatchId) -> Result<(), StoreError> {
+        let free_slot = |lifecycle: &mut Lifecycle| {
+            if matches!(lifecycle.phase, Phase::Starting | Phase::Ready | Phase::Reserved)
+                && lifecycle.slot.take().is_some()
+            {
+                (lifecycle.phase, lifecycle.ready_at) = (Phase::Shutdown, None);
+            }
+            Ok::<_, StoreError>(())
+        };
+        self.update_lifecycle(name, id, free_slot).await.map(drop)
     }
 
     async fn shut_down_match(

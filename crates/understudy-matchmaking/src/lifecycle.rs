@@ -5,12 +5,17 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::MAX_RECORD_BYTES;
 use understudy_operator::api::{Counter, EventKind, Phase, ValueList};
+use understudy_protocol::agones::SDK_KEY_PREFIX;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::StoredRecord;
 use understudy_protocol::time::WallTime;
 
 /// The bound on the idempotency keys that a reused match remembers. The oldest is deleted.
 const MAX_FORMER_ALLOCATION_COUNT: usize = 16;
+
+/// A match in which allocations have left more bytes of labels and annotations is not reused. One request has at
+/// most as many, so the next leaves the program 16 KiB below the limit of the Agones SDK server.
+const MAX_ALLOCATED_ATTRIBUTE_BYTES: usize = 24 * 1024;
 
 /// What a matchmaker and the program have said about a match. It is stored under the name of the match.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +57,7 @@ pub struct Lifecycle {
     /// When the match became ready, while it has a slot.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) ready_at: Option<WallTime>,
-    /// Whether the pool has shut the match down because it no longer needs it.
+    /// Whether the pool has shut the match down unused, and so removes it with its results.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) is_retired: bool,
     /// The name of the [`AllocationRecord`] of the match, which likewise exists only with this.
@@ -151,6 +156,14 @@ impl Lifecycle {
         self.former_allocations.iter().chain(&self.allocation)
     }
 
+    /// Returns whether the labels and annotations that the program has not set are within their bound.
+    fn are_allocated_attributes_bounded(&self) -> bool {
+        let attributes = self.labels.iter().chain(&self.annotations);
+        let allocated = attributes.filter(|(key, _)| !key.starts_with(SDK_KEY_PREFIX));
+        allocated.map(|(key, value)| key.len() + value.len()).sum::<usize>()
+            <= MAX_ALLOCATED_ATTRIBUTE_BYTES
+    }
+
     pub(crate) fn is_starting_in_pool(&self) -> bool {
         self.slot.is_some() && self.phase == Phase::Starting
     }
@@ -176,6 +189,9 @@ impl Lifecycle {
                     next.former_allocations.len().saturating_sub(MAX_FORMER_ALLOCATION_COUNT);
                 next.former_allocations.drain(..excess_count);
                 next.ready_at = None;
+                if next.slot.is_some() && !next.are_allocated_attributes_bounded() {
+                    next.phase = Phase::Shutdown;
+                }
             }
             (Phase::Starting, Phase::Ready | Phase::Reserved) => next.ready_at = Some(now),
             _ => {}

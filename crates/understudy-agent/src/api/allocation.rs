@@ -64,9 +64,18 @@ async fn run_allocation(
     request.tokens.iter().try_for_each(validate_token_request)?;
     let inspect_match = |name: String| async move {
         let view = state.find_match(&name).await.map_err(ApiError::from)?;
-        let Some(view) = view.filter(|view| view.get_state() == MatchState::Protected) else {
-            return Ok(None);
-        };
+        let Some(view) = view else { return Ok(None) };
+        if view.get_state() != MatchState::Protected {
+            // `pool_empty` is final, but to an agent in a partition no match seems protected.
+            let refusal =
+                RequestError::new(ErrorCode::NoCapacity, format!("match {name} seems unprotected"));
+            return match state.report_isolation::<()>(Err(refusal)).await {
+                Err(error) if error.has_code(ErrorCode::HostUnavailable) => {
+                    Err(ApiError::from(error).into())
+                }
+                _ => Ok(None),
+            };
+        }
         let descriptor = &view.get_record().descriptor;
         // A request that gets no tokens must take no match.
         if let Some(tokens) = &request.tokens {

@@ -1,7 +1,7 @@
 //! The handlers that migrate and remove a match.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::Json;
 use axum::extract::State;
@@ -20,10 +20,14 @@ use super::forward::LONG_PROBE_TIMEOUT;
 use super::host_table::require_same_class;
 use super::records::MatchView;
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
+use crate::member_limit::has_free_host;
 use crate::node::CommandError;
 
 /// The index of the backup among the members of a record.
 const BACKUP_INDEX: usize = 1;
+
+/// The time after an exchange of roles in which a request for the same member can be a retry.
+const MAX_RETRY_AGE: Duration = Duration::from_secs(60);
 
 /// Move a member of a match off its host.
 ///
@@ -57,7 +61,18 @@ pub(super) async fn migrate_match(
         let is_latest_move = history.last().is_some_and(|report| {
             report.cause == ReconfigurationCause::Migration
                 && report.replaced_host.as_ref() == Some(from_host)
-                && to_host.as_ref().is_none_or(|host| *host == record.backup.host.name)
+                && match to_host {
+                    Some(host) => *host == record.backup.host.name,
+                    // A new request could not move the member any further.
+                    None => {
+                        let names =
+                            Vec::from_iter(record.list_members().map(|it| it.host.name.clone()));
+                        let hosts = state.node.get_membership().list_hosts();
+                        let age =
+                            SystemTime::from(report.completed_at).elapsed().unwrap_or_default();
+                        age < MAX_RETRY_AGE && !has_free_host(&source.record.value, &names, &hosts)
+                    }
+                }
         });
         if source_index.is_none() || (is_latest_move && result.is_ok()) {
             return result;

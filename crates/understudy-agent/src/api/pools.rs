@@ -6,19 +6,18 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use understudy_core::detector::PeerHealth;
 use understudy_matchmaking::{Fleet, run_keepers, run_sweeper};
 use understudy_operator::api::{
     ApiError, CreatePoolRequest, MatchInfo, NameGeneration, PoolFailure, PoolInfo, PoolQuery,
     StartMatchRequest, TokenScope, UpdatePoolRequest,
 };
+use understudy_protocol::compatibility::predates_quorum;
 use understudy_protocol::ids::AgentId;
 
 use super::authorization::Caller;
 use super::commands::remove_ended_match;
 use super::error::{ApiResult, RequestError};
 use super::extract::{EmptyBody, JsonBody, PathName, UrlQuery};
-use super::host_table::is_previous_release;
 use super::images::pin_image;
 use super::scoped_tokens::follow_token_table;
 use super::start::start_pool_match;
@@ -48,9 +47,8 @@ impl Fleet for AgentFleet {
     }
 
     fn list_running_agents(&self) -> Vec<AgentId> {
-        let hosts = self.0.node.get_membership().list_hosts().into_iter();
-        hosts
-            .filter(|host| host.health != PeerHealth::Failed && !is_previous_release(&host.record))
+        (self.0.node.get_membership().list_operational_hosts().into_iter())
+            .filter(|host| !predates_quorum(&host.record.compatibility_class))
             .map(|host| host.record.identity.agent)
             .collect()
     }

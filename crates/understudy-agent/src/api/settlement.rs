@@ -34,13 +34,12 @@ impl ApiState {
         self.settlement_request.notify_one();
     }
 
-    /// Returns whether this agent has the lowest id among the running ones of its class.
+    /// Returns whether this agent has the lowest id among the operational ones of its class.
     pub(super) fn is_first_agent_of_class(&self) -> bool {
         let membership = self.node.get_membership();
         let local = membership.get_local_record();
-        membership.list_hosts().iter().all(|host| {
-            host.health == PeerHealth::Failed
-                || host.record.compatibility_class != local.compatibility_class
+        membership.list_operational_hosts().iter().all(|host| {
+            host.record.compatibility_class != local.compatibility_class
                 || host.record.identity.agent >= local.identity.agent
         })
     }

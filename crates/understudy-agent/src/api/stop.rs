@@ -59,7 +59,8 @@ pub(super) async fn stop_match(
         )));
     }
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
-    if caller != Caller::Operator && !view.get_record().descriptor.labels.contains_key(POOL_LABEL) {
+    let is_pool_match = view.get_record().descriptor.labels.contains_key(POOL_LABEL);
+    if caller != Caller::Operator && !is_pool_match {
         let message =
             format!("a matchmaker token stops only the matches of pools, and {name} is none");
         return Err(RequestError::new(ErrorCode::Forbidden, message));
@@ -68,6 +69,9 @@ pub(super) async fn stop_match(
     if is_forwarded {
         abort_locally(&state, &view, grace_period.max(FROZEN_TIMEOUT)).await?;
     } else {
+        if is_pool_match && view.get_record().end.is_none() {
+            state.get_store().withdraw_match(&name, view.get_record().descriptor.id).await?;
+        }
         // The task ends the match even if the client disconnects.
         let result = tokio::spawn(end_match(state.clone(), view, grace_period)).await?;
         view = state.report_isolation(result).await?;

@@ -9,11 +9,12 @@ use understudy_matchmaking::Lifecycle;
 use understudy_operator::api::{
     Failover, MatchDetails, MatchInfo, MatchState, POOL_LABEL, Phase, RecentMatch, ShortageCause,
 };
+use understudy_protocol::compatibility::{is_previous_release, predates_quorum};
 use understudy_protocol::records::{
     MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
 
-use super::host_table::{AgentCondition, HostTable, is_previous_release};
+use super::host_table::{AgentCondition, HostTable};
 use crate::member_limit::find_shortage_cause;
 
 /// Returns the best condition among the agents of the members.
@@ -110,9 +111,8 @@ pub(super) fn summarize_match(
         .cloned()
         .peekable();
     let spare = second_follower.or_else(|| spare_hosts.peek().cloned());
-    // The spares of the previous release run the log, although its record does not name them.
-    let is_previous_release = has_previous_release_member(record, hosts);
-    if is_previous_release {
+    // The spares of such a release run the log, although its record does not name them.
+    if has_member_of_class(record, hosts, predates_quorum) {
         members.extend(spare_hosts);
     }
     let mut labels = record.descriptor.labels.clone();
@@ -142,9 +142,9 @@ pub(super) fn summarize_match(
             MatchOutcome::Ended(status) => Some(status.clone()),
             MatchOutcome::Lost => None,
         }),
-        // The previous release writes no manifest.
+        // That release writes no manifest.
         has_unsaved_results: state == MatchState::Ended
-            && !is_previous_release
+            && !has_member_of_class(record, hosts, is_previous_release)
             && record.end.as_ref().is_some_and(|end| end.manifest.is_none()),
         has_unverified_files: (record.end.as_ref().and_then(|end| end.manifest.as_ref()))
             .is_some_and(|manifest| manifest.has_unverified_files),
@@ -165,9 +165,13 @@ pub(super) fn apply_lifecycle(summary: &mut MatchInfo, lifecycle: &Lifecycle) {
     summary.annotations.clone_from(&lifecycle.annotations);
 }
 
-fn has_previous_release_member(record: &MatchRecord, hosts: &HostTable) -> bool {
+fn has_member_of_class(
+    record: &MatchRecord,
+    hosts: &HostTable,
+    predicate: fn(&str) -> bool,
+) -> bool {
     let mut member_hosts = record.list_members().filter_map(|it| hosts.0.get(&it.host.name));
-    member_hosts.any(|host| is_previous_release(&host.record.value))
+    member_hosts.any(|host| predicate(&host.record.value.compatibility_class))
 }
 
 /// Returns why the running match of `summary` has fewer members than it aims for, if it has.

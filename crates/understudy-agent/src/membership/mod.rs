@@ -279,6 +279,16 @@ impl Membership {
         self.work.shared.isolated_agents.lock().get(&agent).copied().unwrap_or(0)
     }
 
+    /// Returns the hosts among which the work for the whole fleet is divided: those that run and reach the arbiter.
+    pub fn list_operational_hosts(&self) -> Vec<HostSummary> {
+        let mut hosts = self.list_hosts();
+        hosts.retain(|host| {
+            host.health != PeerHealth::Failed
+                && self.get_lost_shard_mask(host.record.identity.agent) == 0
+        });
+        hosts
+    }
+
     /// Returns when this agent finds that it was removed, or that another has taken its name.
     pub async fn wait_for_lost_registration(&self) {
         self.work.shared.registration_lost.notified().await;

@@ -7,9 +7,10 @@ use futures_util::future::join_all;
 use tempfile::TempDir;
 use understudy_matchmaking::{Lifecycle, StoreError};
 use understudy_operator::api::{AllocateRequest, ErrorCode, Phase, UpdatePoolRequest};
+use understudy_testing::wait_until_async;
 
 use crate::support::{
-    BuiltinServer, POOL, TestAgent, connect_agents, find_code, retry_call, start_etcd,
+    BuiltinServer, POOL, TIMEOUT, TestAgent, connect_agents, find_code, retry_call, start_etcd,
 };
 
 /// Fills the pool, and ends its keepers.
@@ -103,6 +104,60 @@ async fn skips_reserved_and_ended_matches_and_reuses_one_that_is_ready_again() {
     retry_call(|| agent.end_match(&names[1])).await.unwrap();
     retry_call(|| agent.remove_match(&names[1])).await.unwrap();
     assert_eq!(agent.count_keys().await[2], 0);
+}
+
+#[tokio::test]
+async fn a_surplus_match_that_has_been_allocated_keeps_its_record_and_its_key() {
+    let server = BuiltinServer::start_server();
+    let [agent] = connect_agents(&server.get_config()).await;
+    fill_pool(&agent, 1).await;
+    let request = AllocateRequest::default();
+    let name = agent.allocate_match("a", &request).await.unwrap();
+    set_phase(&agent, &name, Phase::Ready).await;
+    retry_call(|| agent.store.remove_pool(POOL, Some(1))).await.unwrap();
+    agent.start_keepers();
+    wait_until_async(async || agent.count_keys().await[1] == 0, TIMEOUT).await;
+    assert!(agent.read_record(&name).await.value.end.is_some());
+    assert_eq!(agent.allocate_match("a", &request).await, Err(ErrorCode::Conflict));
+}
+
+#[tokio::test]
+async fn replaces_a_reused_match_that_is_full_of_earlier_annotations() {
+    let server = BuiltinServer::start_server();
+    let [agent] = connect_agents(&server.get_config()).await;
+    fill_pool(&agent, 1).await;
+    let allocate_match = async |key: &str| {
+        let annotations = [(key.into(), "x".repeat(12_000))].into();
+        agent.allocate_match(key, &AllocateRequest { annotations, ..Default::default() }).await
+    };
+    let mut name = String::new();
+    for (key, expected_phase) in [("a", Phase::Ready), ("b", Phase::Ready), ("c", Phase::Shutdown)]
+    {
+        name = allocate_match(key).await.unwrap();
+        assert_eq!(set_phase(&agent, &name, Phase::Ready).await.phase, expected_phase);
+    }
+    fill_pool(&agent, 1).await;
+    assert_ne!(allocate_match("d").await.unwrap(), name);
+}
+
+#[tokio::test]
+async fn a_key_from_before_a_data_loss_does_not_get_a_match_that_may_have_been_reused() {
+    let (mut etcd, backup) = (start_etcd(1).await, TempDir::new().unwrap());
+    let [agent] = connect_agents(&etcd.get_config()).await;
+    fill_pool(&agent, 1).await;
+    let request = AllocateRequest::default();
+    let name = agent.allocate_match("a", &request).await.unwrap();
+    let id = agent.read_record(&name).await.value.descriptor.id;
+    let record_report = |lifecycle: &mut Lifecycle| {
+        lifecycle.sdk_version = 1;
+        Ok::<_, StoreError>(())
+    };
+    retry_call(|| agent.store.update_lifecycle(&name, id, record_report)).await.unwrap();
+    etcd.back_up_data(backup.path()).await.unwrap();
+    set_phase(&agent, &name, Phase::Ready).await;
+    assert_eq!(agent.allocate_match("b", &request).await, Ok(name));
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    assert_eq!(agent.allocate_match("a", &request).await, Err(ErrorCode::Conflict));
 }
 
 /// The backup has four ready matches. Two are allocated after it, and the pool is resized.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
+use tempfile::TempDir;
 use understudy_arbiter::ArbiterConfig;
 use understudy_matchmaking::{EventRetention, EventStart, Observation, StoreError};
 use understudy_operator::api::{ErrorCode, EventKind, StartMatchRequest};
@@ -129,7 +130,7 @@ async fn check_concurrent_readers(config: ArbiterConfig) {
     }
     let page = retry_call(|| agent.store.read_events(EventStart::Latest)).await.unwrap();
     assert!(page.events.is_empty());
-    let error = agent.read_events(Some("0-7fffffffffffff-0")).await.unwrap_err();
+    let error = agent.read_events(Some("0-7fffffffffffff-0-0")).await.unwrap_err();
     assert_eq!(find_code(&error), Some(ErrorCode::CursorExpired));
     assert!(matches!(agent.read_events(Some("7")).await, Err(StoreError::Invalid(_))));
 }
@@ -141,4 +142,37 @@ async fn a_resumed_reader_gets_each_event_once_or_learns_that_its_cursor_has_exp
         check_concurrent_readers(server.get_config()),
         check_concurrent_readers(etcd.get_config())
     );
+}
+
+#[tokio::test]
+async fn a_cursor_skips_no_event_after_a_rollback_that_no_agent_detects() {
+    let (mut etcd, backup) = (start_etcd(1).await, TempDir::new().unwrap());
+    let add_events = async |agent: &TestAgent, name: &str| {
+        start_match(agent, name).await;
+        announce_match(agent, name, Observation::default()).await;
+    };
+    let read_latest_cursor = async |agent: &TestAgent| {
+        retry_call(|| agent.store.read_events(EventStart::Latest)).await.unwrap().cursor
+    };
+    let [agent] = connect_agents(&etcd.get_config()).await;
+    add_events(&agent, "saved").await;
+    etcd.back_up_data(backup.path()).await.unwrap();
+    // Writes without events raise the revision of the store.
+    for index in 0..5 {
+        start_match(&agent, &format!("unannounced-{index}")).await;
+    }
+    let saved_cursor = read_latest_cursor(&agent).await;
+    add_events(&agent, "lost").await;
+    let lost_cursor = read_latest_cursor(&agent).await;
+    drop(agent);
+
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let [agent] = connect_agents(&etcd.get_config()).await;
+    for index in 0..20 {
+        add_events(&agent, &index.to_string()).await;
+    }
+    let (events, _) = agent.read_events(Some(&saved_cursor)).await.unwrap();
+    assert_eq!(events.len(), 40, "{events:?}");
+    let error = agent.read_events(Some(&lost_cursor)).await.unwrap_err();
+    assert_eq!(find_code(&error), Some(ErrorCode::CursorExpired));
 }

@@ -82,6 +82,23 @@ async fn a_start_that_outlives_its_keeper_and_its_pool_creates_no_match() {
 }
 
 #[tokio::test]
+async fn a_partitioned_keeper_does_not_fail_the_start_of_another() {
+    let server = BuiltinServer::start_server();
+    let [healthy, partitioned] = connect_agents(&server.get_config()).await;
+    let shared = &healthy.shared;
+    healthy.start_keepers();
+    healthy.create_pool(1, "/blocking").await;
+    wait_until_async(async || shared.start_count.load(Ordering::SeqCst) == 1, TIMEOUT).await;
+    partitioned.is_partitioned.store(true, Ordering::SeqCst);
+    partitioned.start_keepers();
+    wait_until_async(async || shared.start_count.load(Ordering::SeqCst) >= 3, TIMEOUT).await;
+    let pool = retry_call(|| healthy.store.get_pool(POOL)).await.unwrap();
+    assert!(pool.failure.is_none() && pool.starting_count == 1, "{pool:?}");
+    shared.gate.send_replace(true);
+    healthy.wait_for_pool(|pool| pool.ready_count == 1).await;
+}
+
+#[tokio::test]
 async fn a_late_request_undoes_no_later_change() {
     let server = BuiltinServer::start_server();
     let [agent] = connect_agents(&server.get_config()).await;

@@ -1,7 +1,7 @@
 //! Arbiters, and agents whose matches are only records.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -111,6 +111,8 @@ pub struct TestAgent {
     pub arbiter: Arbiter,
     pub store: MatchStore,
     pub shared: Arc<Shared>,
+    /// Whether it reaches no other agent.
+    pub is_partitioned: AtomicBool,
     keepers: Mutex<JoinSet<()>>,
     monitor: JoinHandle<()>,
 }
@@ -133,6 +135,7 @@ pub async fn connect_agents<const COUNT: usize>(config: &ArbiterConfig) -> [Arc<
             monitor: tokio::spawn(arbiter.clone().monitor_shards()),
             arbiter,
             shared: shared.clone(),
+            is_partitioned: AtomicBool::default(),
             keepers: Mutex::default(),
         }));
     }
@@ -301,7 +304,10 @@ impl Fleet for TestAgent {
     }
 
     fn list_running_agents(&self) -> Vec<AgentId> {
-        self.shared.running_agents.lock().unwrap().clone()
+        match self.is_partitioned.load(Ordering::SeqCst) {
+            true => vec![self.id],
+            false => self.shared.running_agents.lock().unwrap().clone(),
+        }
     }
 
     async fn find_match(&self, name: &str) -> Result<Option<MatchInfo>, ApiError> {
@@ -315,6 +321,9 @@ impl Fleet for TestAgent {
         generation: u64,
     ) -> Result<MatchInfo, ApiError> {
         self.shared.start_count.fetch_add(1, Ordering::SeqCst);
+        if self.is_partitioned.load(Ordering::SeqCst) {
+            return Err(ErrorCode::HostUnavailable.create_error("this host may be partitioned"));
+        }
         if request.program == "/failing" {
             return Err(ErrorCode::ProgramFailed.create_error("the map is missing"));
         }

@@ -253,3 +253,30 @@ async fn an_agent_that_hears_another_but_no_member_lets_the_client_retry_a_signa
     };
     assert_eq!(error.get_code(), Some(ErrorCode::HostUnavailable), "{error}");
 }
+
+#[test]
+fn other_keepers_continue_the_starts_of_an_agent_without_the_arbiter() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --gateways 0 --failure-timeout 2s");
+    let (_agent, relay) = restart_behind_relay(&cluster);
+    // Each agent is the first keeper of a third of the pools, and so begins most of their starts.
+    for index in 0..12 {
+        cluster.run_command(&format!(
+            "pool create pool-{index} --warm 1 --copies 2 --memory 16MiB --udp 7000 --env LISTEN_DELAY_SECONDS=5 -- ./counter handling"
+        ));
+    }
+    wait_until(
+        || {
+            cluster
+                .list_items("pool list")
+                .iter()
+                .all(|it| it["starting_count"] != it["ready_count"])
+        },
+        TIMEOUT,
+    );
+    drop(relay);
+    // Without the verdict on that agent, its starts are adopted only after 130 s.
+    wait_until(
+        || cluster.list_items("pool list").iter().all(|it| it["ready_count"] == 1),
+        2 * TIMEOUT,
+    );
+}

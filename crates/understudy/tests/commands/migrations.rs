@@ -78,6 +78,18 @@ fn moves_the_member_to_a_free_host_or_else_exchanges_it_with_the_spare() {
 }
 
 #[test]
+fn a_repeated_migration_succeeds_without_a_move_only_while_no_host_is_free() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));
+    let migrate = || cluster.read_json("match migrate one --from host-1")["members"].take();
+    for _ in 0..2 {
+        assert_eq!(migrate(), json!(["host-2", "host-3", "host-1"]));
+    }
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
+    assert_eq!(migrate(), json!(["host-2", "host-3", "host-4"]));
+}
+
+#[test]
 fn refuses_a_target_whose_memory_capacity_is_below_the_request() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("one", "--memory 256MiB");

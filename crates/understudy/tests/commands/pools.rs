@@ -13,15 +13,17 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_operator::ApiClient;
-use understudy_operator::api::{AllocateRequest, ErrorCode};
-use understudy_testing::{expect_success, wait_until, wait_until_async};
+use understudy_operator::api::{AllocateRequest, ErrorCode, HostState};
+use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
 use crate::api::{create_curl_command, load_admin_config};
 use crate::arbiter_data_loss::{Player, build_request_counter, start_hosts};
 use crate::results::kill_hosts;
 use crate::scoped_tokens::create_token;
+use crate::stalled_spares::block_peer_packets;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
 /// A process whose output has one JSON object a line.
@@ -208,6 +210,23 @@ fn reports_and_replaces_a_ready_match_that_is_lost() {
     assert_ne!(cluster.read_json("match allocate --pool duel")["name"], name);
 }
 
+#[test]
+fn a_ready_match_leaves_its_pool_before_a_stop_signals_it() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --gateways 0");
+    cluster.run_command("pool create duel --warm 1 --udp 7000 -- ./counter reporting");
+    wait_for_pool(&cluster, |pool| pool["ready_count"] == 1);
+    let name = list_names(&cluster, "--phase ready").pop_first().unwrap();
+    let mut stop =
+        cluster.create_command(&format!("match stop {name} --timeout 10m")).spawn().unwrap();
+    cluster.wait_for_output(&name, "SIGTERM");
+    assert_eq!(cluster.get_match(&name)["phase"], "shutdown");
+    wait_for_pool(&cluster, |pool| pool["ready_count"] == 1);
+    assert_ne!(cluster.read_json("match allocate --pool duel")["name"], name);
+    assert!(cluster.get_match(&name)["ended_at"].is_null());
+    cluster.run_command(&format!("match signal {name} 9"));
+    assert!(stop.wait().unwrap().success());
+}
+
 #[tokio::test]
 async fn a_data_loss_keeps_the_pool_and_stops_only_idle_matches_of_unknown_use() {
     let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
@@ -342,4 +361,26 @@ async fn no_match_is_allocated_twice_or_leaks_while_hosts_and_etcd_fail() {
     wait_until(|| list_all_replicas().iter().all(|it| it["role"] == "candidate"), TIMEOUT);
     // The learner of a repeated start whose primary has died retires after 60 s.
     wait_until(|| list_all_replicas().is_empty(), Duration::from_secs(90));
+}
+
+#[test]
+fn a_partitioned_agent_does_not_report_a_full_pool_as_empty() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start_cluster("--hosts 4 --gateways 0 --failure-timeout 2s");
+    cluster.run_command("host drain host-1");
+    cluster.run_command("pool create duel --warm 1 --udp 7000 -- ./counter handling");
+    wait_for_pool(&cluster, |pool| pool["ready_count"] == 1);
+    block_peer_packets(&cluster, &["host-1"], "udp");
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.truncate(1);
+    let (runtime, client) = (Runtime::new().unwrap(), ApiClient::new(&config).unwrap());
+    let hears_no_host = || {
+        let hosts = runtime.block_on(client.list_hosts()).unwrap();
+        hosts.iter().all(|host| host.name == "host-1" || host.state != HostState::Up)
+    };
+    wait_until(hears_no_host, TIMEOUT);
+    let result = runtime.block_on(client.allocate_match("duel", "a", &AllocateRequest::default()));
+    assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::HostUnavailable));
 }

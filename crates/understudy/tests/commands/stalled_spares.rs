@@ -68,7 +68,7 @@ fn block_peer_links(cluster: &TestCluster, hosts: &[&str]) {
     block_peer_packets(cluster, hosts, "tcp");
 }
 
-fn block_peer_packets(cluster: &TestCluster, hosts: &[&str], protocol: &str) {
+pub fn block_peer_packets(cluster: &TestCluster, hosts: &[&str], protocol: &str) {
     let mut rules =
         "add table ip test; add chain ip test input { type filter hook input priority 0; }"
             .to_owned();

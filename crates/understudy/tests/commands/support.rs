@@ -118,6 +118,15 @@ impl TestCluster {
         self.read_json(&format!("match show {name}"))
     }
 
+    /// Waits until `match logs` prints `expected_text`. That command fails while it withholds later output.
+    #[track_caller]
+    pub fn wait_for_output(&self, name: &str, expected_text: &str) {
+        let mut command = self.create_command(&format!("match logs {name}"));
+        let has_text =
+            || String::from_utf8_lossy(&command.output().unwrap().stdout).contains(expected_text);
+        wait_until(has_text, TIMEOUT);
+    }
+
     pub fn get_host_state(&self, name: &str) -> String {
         let hosts = self.list_items("host list");
         get_text(&hosts.iter().find(|host| host["name"] == name).unwrap()["state"]).to_owned()
