@@ -14,7 +14,7 @@ use understudy_core::placement::{
 };
 use understudy_operator::api::{HostInfo, HostState};
 use understudy_protocol::compatibility::{CPU_SEPARATOR, has_same_protocols};
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::records::{MatchRecord, Rack};
 
 use super::ApiState;
 use super::error::ApiResult;
@@ -122,7 +122,7 @@ impl UpgradeGate {
                 }
             }
         }
-        let has_one_rack = hosts.iter().all(|host| host.rack == hosts[0].rack);
+        let has_one_rack = count_racks(hosts.iter()) <= 1;
         if classes.values().any(|hosts| has_stranded_matches(hosts, &members, has_one_rack)) {
             return Err("the matches of another release could not move off one more rack; \
                         restart no further host of that release until they have ended");
@@ -177,14 +177,17 @@ fn has_stranded_matches<'a>(
     members: &[PlacedMember<'a>],
     has_one_rack: bool,
 ) -> bool {
-    let get_domain = |host: &'a HostInfo| if has_one_rack { &host.name } else { &host.rack };
+    let get_domain = |host: &HostInfo| match has_one_rack {
+        true => Rack { name: host.name.clone(), zone: None },
+        false => host.get_rack(),
+    };
     let domains: BTreeSet<_> = hosts.iter().map(|host| get_domain(host)).collect();
     domains.into_iter().any(|domain| {
-        let is_target =
-            |host: &&'a HostInfo| host.state == HostState::Up && get_domain(host) != domain;
+        let is_in_domain = |host: &HostInfo| get_domain(host).is_same_rack(&domain);
+        let is_target = |host: &&'a HostInfo| host.state == HostState::Up && !is_in_domain(host);
         let targets: Vec<_> = hosts.iter().copied().filter(is_target).collect();
         let is_moving = |host: &'a HostInfo| {
-            get_domain(host) == domain && host.compatibility_class == hosts[0].compatibility_class
+            is_in_domain(host) && host.compatibility_class == hosts[0].compatibility_class
         };
         let moving_bytes = (hosts.iter().filter(|host| is_moving(host)))
             .map(|host| u128::from(host.memory_reserved_bytes))
@@ -195,8 +198,11 @@ fn has_stranded_matches<'a>(
     })
 }
 
+/// A host that has yet to declare its zone adds no rack if another has declared one of that name.
 fn count_racks<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> usize {
-    hosts.map(|host| &host.rack).collect::<BTreeSet<_>>().len()
+    let racks: BTreeSet<_> = hosts.map(HostInfo::get_rack).collect();
+    let is_declared = |rack: &Rack| racks.iter().any(|it| it != rack && it.is_same_rack(rack));
+    racks.iter().filter(|rack| rack.zone.is_some() || !is_declared(rack)).count()
 }
 
 /// Returns the number of racks in which one of `hosts` runs with the CPU of `class`, in any release.
@@ -298,6 +304,19 @@ mod tests {
         for racks in [&[1][..], &[1, 2], &[1, 1, 2], &[1, 1, 1], &[0, 0], &[0, 1], &[0, 0, 1]] {
             assert!(is_stranded(racks, |_| ()), "{racks:?}");
         }
+    }
+
+    #[test]
+    fn racks_of_one_name_in_different_zones_are_different_racks() {
+        let declare_zones = |zones: [&'static str; 4]| {
+            move |host: &mut HostInfo| {
+                host.zone = Some(zones[host.name.parse::<usize>().unwrap() - 1].into());
+            }
+        };
+        assert!(!is_stranded(&[1, 1, 2, 2], declare_zones(["a", "b", "a", "b"])));
+        assert!(is_stranded(&[0, 0, 0, 0], declare_zones(["a", "a", "a", "b"])));
+        // The upgraded host declares no zone, and is in rack 0 of zone a.
+        assert!(!is_stranded(&[0, 0, 0, 0], declare_zones(["a"; 4])));
     }
 
     #[test]

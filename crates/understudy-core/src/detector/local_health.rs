@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use understudy_protocol::records::{HostIdentity, Rack, Separation};
 use understudy_protocol::time::HostTime;
 
 use super::POLL_INTERVAL;
@@ -88,7 +89,7 @@ impl LocalHealth {
         &mut self,
         active_now: HostTime,
         base_timeout: Duration,
-        local_rack: &str,
+        local_host: &HostIdentity,
         peers: impl Iterator<Item = &'a Peer>,
     ) -> Duration {
         let (mut peer_count, mut silent_count, mut lossy_count) = (0, 0, 0);
@@ -104,8 +105,10 @@ impl LocalHealth {
             {
                 silent_count += 1;
                 // This host would not survive the loss of its own rack, so that is no common cause.
-                has_independent_silences |=
-                    silent_rack.is_some_and(|rack| rack != peer.get_rack() || rack == local_rack);
+                has_independent_silences |= silent_rack.is_some_and(|rack: &Rack| {
+                    !rack.is_same_rack(peer.get_rack())
+                        || rack.get_separation(local_host) == Separation::SameRack
+                });
                 silent_rack = Some(peer.get_rack());
             }
         }

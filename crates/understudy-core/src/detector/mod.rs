@@ -435,7 +435,7 @@ impl Detector {
         let extension = self.local_health.update_extension(
             active_now,
             self.base_timeout,
-            &self.local_record.identity.rack,
+            &self.local_record.identity,
             self.peers.values(),
         );
         self.overdue_policy.observed_since = self.local_health.get_observation_start();

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_protocol::heartbeat::{HeartbeatReport, HostStatus};
-use understudy_protocol::records::{HostIdentity, HostRecord};
+use understudy_protocol::records::{HostIdentity, HostRecord, Rack};
 use understudy_protocol::time::HostTime;
 
 use super::intervals::{Intervals, OVERDUE_GRACE, compute_takeover_timeout};
@@ -40,7 +40,7 @@ const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
 pub(super) struct Peer {
     address: SocketAddr,
     intervals: Intervals,
-    rack: String,
+    rack: Rack,
     watch_count: usize,
     /// Whether one of the watches is that of a partner.
     pub is_partner: bool,
@@ -73,7 +73,7 @@ impl Peer {
         Self {
             address,
             intervals,
-            rack: String::new(),
+            rack: Rack::default(),
             watch_count: 0,
             is_partner: false,
             health: PeerHealth::Alive,
@@ -97,7 +97,7 @@ impl Peer {
 
     pub(super) fn add_watch(&mut self, active_now: HostTime, host: &HostIdentity) {
         if !self.is_watched() {
-            self.rack.clone_from(&host.rack);
+            self.rack = host.get_rack();
             self.watched_at = active_now;
             self.acknowledged_at = active_now;
         }
@@ -380,7 +380,7 @@ impl Peer {
         self.address
     }
 
-    pub(super) fn get_rack(&self) -> &str {
+    pub(super) fn get_rack(&self) -> &Rack {
         &self.rack
     }
 

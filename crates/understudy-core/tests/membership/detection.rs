@@ -79,6 +79,19 @@ fn detects_a_rack_loss_without_extending_the_timeout() {
     }
 }
 
+#[test]
+fn detects_the_loss_of_a_rack_whose_name_other_zones_use_too() {
+    let mut records = crate::create_records(5, 1);
+    for (record, zone) in records.iter_mut().zip(["a", "a", "a", "b", "c"]) {
+        record.identity.zone = Some(zone.into());
+    }
+    let timeouts = [Duration::from_millis(DEFAULT_TIMEOUT); 5];
+    let mut network = Network::create_cell_from_records(&timeouts, records, 1);
+    (0..3).for_each(|host| network.kill_host(host));
+    network.run_for(300);
+    (0..3).for_each(|host| assert_failed(&network, 3, host, get_prompt_delays(DEFAULT_TIMEOUT)));
+}
+
 fn check_ten_minutes_of_loss(timeout: u64) {
     let mut network = create_cell(timeout, 25, 20, 1);
     let path = PathConditions { jitter_milliseconds: 10, ..create_lossy_path(0.05) };

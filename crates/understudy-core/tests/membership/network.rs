@@ -45,16 +45,16 @@ pub struct Network {
 impl Network {
     /// Creates hosts that watch nobody.
     pub fn create_idle(host_count: usize, rack_count: usize, seed: u64) -> Self {
-        Self::create_idle_with_timeouts(&vec![FAILURE_TIMEOUT; host_count], rack_count, seed)
+        let records = create_records(host_count, rack_count);
+        Self::create_idle_with_timeouts(&vec![FAILURE_TIMEOUT; host_count], records, seed)
     }
 
     fn create_idle_with_timeouts(
         failure_timeouts: &[Duration],
-        rack_count: usize,
+        records: Vec<HostRecord>,
         seed: u64,
     ) -> Self {
         let host_count = failure_timeouts.len();
-        let records = create_records(host_count, rack_count);
         let mut random = fastrand::Rng::with_seed(seed);
         let start_times: Vec<_> =
             records.iter().map(|_| HostTime(random.u64(..20_000_000))).collect();
@@ -79,7 +79,17 @@ impl Network {
         rack_count: usize,
         seed: u64,
     ) -> Self {
-        let mut network = Self::create_idle_with_timeouts(failure_timeouts, rack_count, seed);
+        let records = create_records(failure_timeouts.len(), rack_count);
+        Self::create_cell_from_records(failure_timeouts, records, seed)
+    }
+
+    /// Like `create_cell_with_timeouts`, for the hosts of `records`.
+    pub fn create_cell_from_records(
+        failure_timeouts: &[Duration],
+        records: Vec<HostRecord>,
+        seed: u64,
+    ) -> Self {
+        let mut network = Self::create_idle_with_timeouts(failure_timeouts, records, seed);
         let now = network.get_time();
         for detector in &mut network.detectors {
             detector.set_partners(now, network.records.iter().map(|record| &record.identity));

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::records::Rack;
 use utoipa::ToSchema;
 
 /// Whether a host runs and accepts replicas.
@@ -62,6 +63,13 @@ pub struct HostInfo {
     /// The address for players.
     #[schema(value_type = String)]
     pub player_address: SocketAddr,
+}
+
+impl HostInfo {
+    /// Returns the rack of the host, with its zone.
+    pub fn get_rack(&self) -> Rack {
+        Rack { name: self.rack.clone(), zone: self.zone.clone() }
+    }
 }
 
 /// The CPU that a host has used throughout 3 s. A millicore is a thousandth of the time of one core.

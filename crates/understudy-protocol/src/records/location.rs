@@ -1,5 +1,7 @@
 //! The failure domains that two hosts share.
 
+use std::fmt;
+
 use super::HostIdentity;
 
 /// The smallest failure domain that contains two hosts. A larger value survives more failures.
@@ -14,7 +16,7 @@ pub enum Separation {
 }
 
 /// A rack. Racks of different zones may have the same name.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rack {
     /// The name of the rack.
     pub name: String,
@@ -23,10 +25,13 @@ pub struct Rack {
 }
 
 /// A host without a zone may be in any, so only the name of its rack is compared.
-fn compute_separation(rack: &str, zone: Option<&str>, host: &HostIdentity) -> Separation {
-    match zone.zip(host.zone.as_deref()) {
+fn compute_separation(
+    (rack, zone): (&String, &Option<String>),
+    (other_rack, other_zone): (&String, &Option<String>),
+) -> Separation {
+    match zone.as_ref().zip(other_zone.as_ref()) {
         Some((zone, other_zone)) if zone != other_zone => Separation::Separate,
-        _ if rack == host.rack => Separation::SameRack,
+        _ if rack == other_rack => Separation::SameRack,
         Some(_) => Separation::SameZone,
         None => Separation::Separate,
     }
@@ -35,7 +40,22 @@ fn compute_separation(rack: &str, zone: Option<&str>, host: &HostIdentity) -> Se
 impl Rack {
     /// Returns the separation of `host` from the hosts of this rack.
     pub fn get_separation(&self, host: &HostIdentity) -> Separation {
-        compute_separation(&self.name, self.zone.as_deref(), host)
+        compute_separation((&self.name, &self.zone), (&host.rack, &host.zone))
+    }
+
+    /// Returns whether `other` is this rack. Unlike `==`, it allows that only one of them declares its zone.
+    pub fn is_same_rack(&self, other: &Self) -> bool {
+        compute_separation((&self.name, &self.zone), (&other.name, &other.zone))
+            == Separation::SameRack
+    }
+}
+
+impl fmt::Display for Rack {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.zone {
+            Some(zone) => write!(formatter, "{zone}/{}", self.name),
+            None => formatter.write_str(&self.name),
+        }
     }
 }
 
@@ -47,7 +67,7 @@ impl HostIdentity {
 
     /// Returns the separation of `other` from this host.
     pub fn get_separation(&self, other: &Self) -> Separation {
-        compute_separation(&self.rack, self.zone.as_deref(), other)
+        compute_separation((&self.rack, &self.zone), (&other.rack, &other.zone))
     }
 
     /// Returns whether `other` is in the rack of this host.

@@ -101,9 +101,10 @@ async fn print_hosts(client: &ApiClient) -> Result<()> {
         .chain(hosts.iter().filter_map(describe_saturation))
         .collect();
     let rows = hosts.into_iter().map(|host| {
+        let rack = host.get_rack();
         [
             host.name,
-            host.zone.into_iter().chain([host.rack]).collect::<Vec<_>>().join("/"),
+            rack.to_string(),
             host.state.to_string(),
             host.primary_count.to_string(),
             host.backup_count.to_string(),

@@ -141,7 +141,8 @@ async fn shows_a_rack_failure_among_400_hosts_on_a_phone() {
         let mut host = HostRecord { compatibility_class: "other".into(), ..real_host.clone() };
         let (identity, index) = (&mut host.identity, index % HOST_COUNT);
         (identity.agent, identity.name) = (AgentId(index), format!("node-{index}.eu-west.example"));
-        identity.rack = format!("row-{}", index / 20);
+        identity.rack = format!("row-{}", index / 20 % 10);
+        identity.zone = Some(format!("zone-{}", index / 200));
         host
     };
     let store_host = async |index| {
@@ -175,6 +176,10 @@ async fn shows_a_rack_failure_among_400_hosts_on_a_phone() {
         ["racks", "unavailable-hosts", "recovering-matches", "failed-hosts", "failovers"]
             .map(|id| browser.read_text(&format!("#{id} tbody tr")).lines().count());
     assert_eq!(row_counts, [402, 1, 50, 20, 50]);
+    assert_eq!(
+        browser.read_text("#racks h3").lines().filter(|it| it.contains("/row-")).count(),
+        20
+    );
     let phone = json!({"width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": true});
     browser.call_method("Emulation.setDeviceMetricsOverride", phone);
     let right_edge = browser.evaluate_script(

@@ -10,6 +10,8 @@ const formatTime = (time) => timeFormat.format(new Date(time));
 const formatCount = (count) => count.toLocaleString("en");
 const formatSeconds = (seconds) => `${formatCount(Math.round(seconds * 1000))} ms`;
 const formatMembers = (match) => match.members.join(", ");
+// Racks of one name in different zones are different racks.
+export const formatRack = (host) => (host.zone ? `${host.zone}/${host.rack}` : host.rack);
 const createState = (host) => createElement("span", host.state, host.state);
 
 // `columns` maps each title to the function that returns its cell. A narrow screen shows the title in the cell.
@@ -117,9 +119,9 @@ function createFailoverSection(id, title, hostTitle, failovers) {
 }
 
 function createUnavailableHostSection(hosts) {
-  const groups = Map.groupBy(hosts.filter((host) => host.state !== "up"), (host) => `${host.rack} ${host.state} ${host.fault}`);
+  const groups = Map.groupBy(hosts.filter((host) => host.state !== "up"), (host) => `${formatRack(host)} ${host.state} ${host.fault}`);
   const columns = {
-    Rack: ([first]) => first.rack,
+    Rack: ([first]) => formatRack(first),
     State: ([first]) => createElement("span", "", createState(first), first.fault ? `: ${first.fault}` : ""),
     Hosts: (group) => group.map((host) => host.name).join(", "),
   };
@@ -135,7 +137,7 @@ function createRackSection(hosts) {
     Backups: (it) => it.backup_count,
     Spares: (it) => it.spare_count,
   };
-  const cards = [...Map.groupBy(hosts, (host) => host.rack)].map(([rack, rackHosts]) => {
+  const cards = [...Map.groupBy(hosts, formatRack)].map(([rack, rackHosts]) => {
     const table = createTable(columns, rackHosts, (it) => it.name);
     return setKey(createElement("div", "card", createElement("h3", "", rack), table), rack);
   });
@@ -144,7 +146,7 @@ function createRackSection(hosts) {
 
 export function createSections(overview) {
   const hosts = overview.hosts.toSorted(
-    (left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name),
+    (left, right) => compareNames(formatRack(left), formatRack(right)) || compareNames(left.name, right.name),
   );
   const isMigration = (failover) => failover.cause === "migration";
   const failovers = overview.recent_failovers;

@@ -1,7 +1,7 @@
 // Fetches the overview, and says how old it is once the agent stops answering.
 
 import { createElement, updateChildren } from "./dom.js";
-import { createSections } from "./sections.js";
+import { createSections, formatRack } from "./sections.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
@@ -25,7 +25,7 @@ function setText(selector, text) {
 
 function createAgentLinks({ hosts, served_by: servingHost }) {
   const otherHosts = hosts.filter((host) => host.state !== "down" && host.name !== servingHost);
-  const racks = [...Map.groupBy(otherHosts, (host) => host.rack).values()];
+  const racks = [...Map.groupBy(otherHosts, formatRack).values()];
   const links = racks.slice(0, OTHER_AGENT_COUNT).map(([host]) => {
     const link = createElement("a", "", host.name);
     link.href = `https://${host.api_address}/`;
