@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use understudy_core::replica::{ReplicaEvent, Role, SignalCommand};
+use understudy_protocol::replication::Departure;
 
 use crate::arbiter::Call;
 use crate::checker::ImpairedPaths;
@@ -257,10 +258,11 @@ impl World {
             }
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
-                self.slots[slot].migration = Some((ends_at, name));
-                self.slots[slot].history.first_migration_at.get_or_insert(now);
-                self.schedule_work(now, host, Work::UpdateMigration(slot));
-                self.schedule_work(ends_at, host, Work::UpdateMigration(slot));
+                self.request_migration(slot, Departure::Migration(name), ends_at);
+            }
+            (Fault::Rebalance { destination }, Some(slot)) => {
+                let departure = Departure::Relocation(format!("host-{destination}"));
+                self.request_migration(slot, departure, ends_at);
             }
             (Fault::Cordon, _) => {
                 let agent = self.get_agent_mut(host);
@@ -308,6 +310,14 @@ impl World {
         }
         self.disturbances.injected_count += 1;
         self.note_disturbance(if is_lasting { ends_at } else { now });
+    }
+
+    fn request_migration(&mut self, slot: usize, departure: Departure, ends_at: Time) {
+        let (now, host) = (self.now, self.slots[slot].host);
+        self.slots[slot].migration = Some((ends_at, departure));
+        self.slots[slot].history.first_migration_at.get_or_insert(now);
+        self.schedule_work(now, host, Work::UpdateMigration(slot));
+        self.schedule_work(ends_at, host, Work::UpdateMigration(slot));
     }
 
     pub fn kill_process(&mut self, slot: usize) {

@@ -136,6 +136,11 @@ pub(crate) struct Program {
 }
 
 impl Program {
+    /// Returns whether an injected crash has ended the program, and has not merely followed its end.
+    pub fn has_crashed(&self) -> bool {
+        self.is_crashing && self.exit_status == Some(ExitStatus::Signaled(SEGMENTATION_SIGNAL))
+    }
+
     pub fn perturb_state(&mut self, noise: u64) {
         self.noise_hash = XxHash3_64::oneshot_with_seed(self.noise_hash, &noise.to_le_bytes());
         self.state_hash ^= self.noise_hash;

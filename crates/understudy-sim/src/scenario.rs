@@ -436,6 +436,11 @@ pub enum Fault {
         /// The host for the new backup.
         destination: Option<usize>,
     },
+    /// The rebalancer moves the replica.
+    Rebalance {
+        /// The host that it has chosen.
+        destination: usize,
+    },
     /// The host refuses new replicas and spares.
     Cordon,
     /// The host is cordoned for the rest of the run, and keeps its replicas.

@@ -48,7 +48,7 @@ pub(crate) struct Slot {
     pub process: Process,
     pub transfer: Option<Task>,
     /// The end and the destination of the latest request to migrate.
-    pub migration: Option<(Time, Option<String>)>,
+    pub migration: Option<(Time, Departure)>,
     pub history: ReplicaHistory,
     /// Present while the replica lacks a gateway.
     pub next_invitation_at: Option<Time>,
@@ -162,7 +162,7 @@ impl World {
 
     pub fn update_migration(&mut self, slot: usize) {
         let migration = self.slots[slot].migration.clone().filter(|(end, _)| self.now < *end);
-        let departure = migration.map(|(_, name)| Departure::Migration(name));
+        let departure = migration.map(|(_, departure)| departure);
         self.deliver_event(slot, ReplicaEvent::SetDeparture(departure));
     }
 

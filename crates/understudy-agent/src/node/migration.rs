@@ -97,7 +97,7 @@ impl Node {
         self.depart_until(id, Departure::Migration(target_host), pending()).await
     }
 
-    /// Migrates to `target`, unless that fails, or stops accepting replicas meanwhile.
+    /// Migrates to `target`, unless that fails, stops accepting replicas, or comes to separate the members less well.
     pub(super) async fn migrate_to_host(
         &self,
         id: MatchId,
@@ -110,7 +110,7 @@ impl Node {
             }
             CommandError::MigrationTargetFailed
         };
-        self.depart_until(id, Departure::Migration(Some(target.name)), withdrawal).await
+        self.depart_until(id, Departure::Relocation(target.name), withdrawal).await
     }
 
     /// Returns once the follower of the match `id` on this host has had its primary on a draining host for

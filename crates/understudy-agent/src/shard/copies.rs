@@ -93,8 +93,13 @@ impl Shard {
         let (index, _) = self.table.schedule_replica(replica).context("the replica has retired")?;
         let slot = self.table.get_slot(index).context("the replica has retired")?;
         slot.take_deferred_outputs(&mut self.output_buffer);
+        let is_reusable = slot.replica.has_process() && !slot.replica.is_running_step();
         slot.replica.load_snapshot(read_host_time(), state)?;
-        drop(self.detach_process(index));
+        // The pages of a process that the replica has kept shorten its next copy.
+        match is_reusable {
+            true => self.release_process(index),
+            false => drop(self.detach_process(index)),
+        }
         let slot = self.table.get_slot(index).context("the replica has retired")?;
         let state_step = slot.replica.get_executed_step();
         let message = format!("the pages are of step {step}, and the state of step {state_step}");

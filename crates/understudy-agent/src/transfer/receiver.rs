@@ -146,13 +146,16 @@ async fn acquire_process(
     // A replica that does not know its shard could not take over.
     (host.arbiter.discover_shard(descriptor.arbiter_shard).await)
         .context("the host cannot find the arbiter shard of the match")?;
-    release_replicas(host, transfer).await?;
+    // Without the memory for a second process, only an overwrite lets the match resume.
+    let memory_bytes = descriptor.memory_request_bytes;
+    let keeps_process = transfer.keeps_process
+        && (host.spares.has_process(match_id) || host.load.get_missing_bytes(memory_bytes) == 0);
+    release_replicas(host, IncomingTransfer { keeps_process, ..transfer }).await?;
     if transfer.kind == TransferKind::SecondSpare {
         require_second_spare_space(host, process_load.artifact_bytes).await?;
     }
     let is_reused = host.spares.has_process(match_id);
     if !is_reused {
-        let memory_bytes = descriptor.memory_request_bytes;
         let reservation = match transfer.kind {
             TransferKind::SecondSpare => Some(
                 (host.load.reserve_second_spare(match_id, memory_bytes, process_load))

@@ -32,6 +32,10 @@ impl Crowding {
         crowding
     }
 
+    pub(super) fn get_rack_copy_count(self) -> usize {
+        self.rack_copy_count
+    }
+
     /// Returns whether a set of `member_count` survives more failures with this crowding than with
     /// `other`, which justifies a copy. A second member in a zone is harmless only among four: the pause of
     /// one of three members removes it at once, which may leave that pair alone.

@@ -17,19 +17,37 @@ pub struct Replacement {
     /// The crowding of the replaced copy.
     crowding: Crowding,
     member_count: usize,
-    must_be_safer: bool,
+    requirement: Requirement,
+}
+
+/// How the crowding of a successor must compare with that of the replaced copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Requirement {
+    Safer,
+    NoMoreCrowded,
+    NoMoreCrowdedInRack,
 }
 
 impl Replacement {
     /// Returns the condition that the successor of the copy on `host` is no more crowded by `other_hosts`.
     pub fn new(rank: Rank, host: &HostIdentity, other_hosts: &[&HostIdentity]) -> Self {
         let crowding = compute_crowding(host, other_hosts);
-        Self { rank, crowding, member_count: other_hosts.len() + 1, must_be_safer: false }
+        Self {
+            rank,
+            crowding,
+            member_count: other_hosts.len() + 1,
+            requirement: Requirement::NoMoreCrowded,
+        }
+    }
+
+    /// Returns the weaker condition that the successor shares its rack with no more copies.
+    pub fn ignore_zones(self) -> Self {
+        Self { requirement: Requirement::NoMoreCrowdedInRack, ..self }
     }
 
     /// Returns the condition that the successor is less crowded, or `None` if no host could be.
     pub fn require_improvement(self) -> Option<Self> {
-        let replacement = Self { must_be_safer: true, ..self };
+        let replacement = Self { requirement: Requirement::Safer, ..self };
         replacement.allows_crowding(Crowding::default()).then_some(replacement)
     }
 
@@ -44,9 +62,12 @@ impl Replacement {
     }
 
     pub(super) fn allows_crowding(self, crowding: Crowding) -> bool {
-        match self.must_be_safer {
-            true => crowding.is_safer_than(self.crowding, self.member_count),
-            false => !self.crowding.is_safer_than(crowding, self.member_count),
+        match self.requirement {
+            Requirement::Safer => crowding.is_safer_than(self.crowding, self.member_count),
+            Requirement::NoMoreCrowded => !self.crowding.is_safer_than(crowding, self.member_count),
+            Requirement::NoMoreCrowdedInRack => {
+                crowding.get_rack_copy_count() <= self.crowding.get_rack_copy_count()
+            }
         }
     }
 }

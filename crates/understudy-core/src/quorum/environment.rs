@@ -150,6 +150,9 @@ pub struct CopyRequest {
     pub target: Member,
     /// Whether `target` exists, and keeps its identity and promises. Otherwise the snapshot creates it.
     pub is_in_place: bool,
+    /// Whether the process of `target` is the only one that could succeed the primary. A second process then
+    /// loads the pages, and replaces it once the snapshot is complete. This can change while the request lasts.
+    pub keeps_process: bool,
     /// Whether players wait for it. This can change while the request lasts.
     pub is_urgent: bool,
 }

@@ -43,6 +43,8 @@ pub(super) struct Follower {
     pub receiver: LogReceiver,
     /// The learners and the absent members that this replica had as the primary, which it offers to its successor.
     pub former_learners: Vec<Member>,
+    /// No silence of the primary causes a claim before this time, unless it is heard first.
+    pub earliest_claim_at: HostTime,
     started_at: HostTime,
     latest_append: Option<LatestAppend>,
     /// When the primary was last heard, or this follower began to listen.
@@ -86,6 +88,7 @@ impl Follower {
         Self {
             receiver: LogReceiver::Unmatched(state.log.get_end().position),
             former_learners: Vec::new(),
+            earliest_claim_at: HostTime(0),
             started_at: now,
             latest_append: None,
             last_received_at: now,
@@ -446,6 +449,8 @@ impl Follower {
             can_seal
                 && now - requested_at.max(self.started_at) >= QUORUM_TIMEOUT * member_index as u32
         });
+        let is_delayed = now < self.earliest_claim_at && self.latest_append.is_none();
+        let verdict = verdict.filter(|it| *it == TakeoverCause::PrimaryGone || !is_delayed);
         let cause = (self.takeover_request.map(|(cause, _)| cause))
             .or(is_stop_due.then_some(TakeoverCause::Stop))
             .or_else(|| verdict.filter(|_| self.has_won_poll(now, state, environment)));

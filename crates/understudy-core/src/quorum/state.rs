@@ -226,6 +226,7 @@ impl ReplicaState {
             snapshot_count: self.snapshot_count,
             attestations: self.attestations,
             process: self.process.as_ref().map(Process::create_report),
+            has_released_exit: self.find_released_exit().is_some(),
         }
     }
 

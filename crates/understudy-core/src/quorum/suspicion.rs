@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use understudy_protocol::replication::ClaimPriority;
 use understudy_protocol::time::HostTime;
 
-use super::timers::{POLL_TIMEOUT, SILENCE_TIMEOUT};
+use super::timers::{KEEPALIVE_INTERVAL, POLL_TIMEOUT, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME};
 use crate::detector::OVERDUE_GRACE;
 
 /// The latest answer of another follower.
@@ -19,12 +19,6 @@ pub(super) struct Opinion {
     pub priority: Option<ClaimPriority>,
     /// The time of the first update after its arrival. A busy driver makes that call much later.
     pub observed_at: Option<HostTime>,
-}
-
-impl Opinion {
-    fn is_valid(&self, now: HostTime) -> bool {
-        self.observed_at.is_none_or(|observed_at| now - observed_at < POLL_TIMEOUT)
-    }
 }
 
 /// The polls that the backup sends to a primary whose host is overdue.
@@ -64,9 +58,16 @@ impl Suspicion {
         self.started_at
     }
 
+    /// Lists the opinions that still count. Each outlasts the next two polls, which are rare in a long suspicion.
+    fn list_valid_opinions(&self, now: HostTime) -> impl Iterator<Item = &Opinion> + Clone {
+        let is_slow = now - self.started_at > SLOW_TAKEOVER_TIME;
+        let validity = POLL_TIMEOUT + KEEPALIVE_INTERVAL * 2 * u32::from(is_slow);
+        (self.opinions.iter()).filter(move |it| it.observed_at.is_none_or(|it| now - it < validity))
+    }
+
     /// Returns whether another follower has just answered, whatever its opinion is.
     pub fn has_answer(&self, now: HostTime) -> bool {
-        self.opinions.iter().any(|opinion| opinion.is_valid(now))
+        self.list_valid_opinions(now).next().is_some()
     }
 
     pub fn record_probe(&mut self, now: HostTime) {
@@ -99,7 +100,7 @@ impl Suspicion {
     /// Returns whether `candidate` claims now. It needs the agreement of a second follower, unless it
     /// can seal alone and none answers. It leaves each better follower `SILENCE_TIMEOUT` for a claim.
     pub fn should_claim(&self, now: HostTime, candidate: Candidate) -> bool {
-        let opinions = self.opinions.iter().filter(|it| it.is_valid(now));
+        let opinions = self.list_valid_opinions(now);
         let duration = now - self.started_at;
         if opinions.clone().all(|opinion| opinion.priority.is_none()) {
             return candidate.can_seal_alone

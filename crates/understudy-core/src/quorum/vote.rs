@@ -85,6 +85,16 @@ pub(super) fn decide_vote<T: Copy + Eq>(ballots: &[Ballot<T>]) -> Option<VoteRes
     })
 }
 
+/// Returns whether a preemption explains the dispute, so that no pending ballot is worth a long wait. Either two
+/// preemptions show that the step causes them, or too few ballots are left to outvote the first.
+pub(super) fn is_plain_preemption<T: Copy + Eq>(ballots: &[Ballot<T>]) -> bool {
+    let count_ballots = |ballot| ballots.iter().filter(|it| **it == ballot).count();
+    count_ballots(Ballot::Preempted) >= 2
+        || (ballots[0] == Ballot::Preempted
+            && count_ballots(Ballot::Pending) <= 1
+            && ballots.iter().all(|it| it.get_digest().is_none()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::Ballot::*;
@@ -117,6 +127,20 @@ mod tests {
                     result => assert!(result.is_none() && arrived != ballots, "{arrived:?}"),
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_single_preemption_is_plain_only_if_no_majority_could_outvote_it() {
+        for (ballots, expected) in [
+            (&[Preempted, Pending][..], true),
+            (&[Preempted, Preempted, Pending, Pending], true),
+            (&[Preempted, Pending, Pending], false),
+            (&[Preempted, Finished(1), Preempted, Pending], true),
+            (&[Preempted, Finished(1), Pending], false),
+            (&[Finished(1), Pending], false),
+        ] {
+            assert_eq!(is_plain_preemption(ballots), expected, "{ballots:?}");
         }
     }
 

@@ -97,16 +97,11 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Gives up the process, so that a transfer of the primary of `sender_epoch` can overwrite it. Returns
-    /// false, and keeps it, unless this replica follows that primary.
-    pub fn yield_process(&mut self, sender_epoch: Epoch) -> bool {
-        let is_following = self.get_role() != Role::Primary
+    /// Returns whether this replica follows the primary of `epoch`, so that it can load a snapshot from that.
+    pub(super) fn is_following_epoch(&self, epoch: Epoch) -> bool {
+        self.get_role() != Role::Primary
             && self.node.get_completion().is_none()
-            && self.node.get_configuration().epoch == sender_epoch.max(Epoch(1));
-        if is_following {
-            self.node.discard_process();
-        }
-        is_following
+            && self.node.get_configuration().epoch == epoch
     }
 
     /// Continues with a process that holds the snapshot with `state`. After an error the replica is unchanged.

@@ -151,7 +151,7 @@ impl Replica {
     }
 
     /// Returns whether the process has a record whose step it has not finished.
-    pub(crate) fn is_running_step(&self) -> bool {
+    pub fn is_running_step(&self) -> bool {
         !self.execution.is_idle()
     }
 

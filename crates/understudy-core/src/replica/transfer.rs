@@ -233,6 +233,7 @@ impl Replica {
         };
         attempt.kind == TransferKind::Foreground
             && !attempt.has_most_pages
+            && !attempt.is_in_place
             && self.transfers.redirection_count < MAX_REDIRECTION_COUNT
             && (self.transfers.list_pages_hosts(context.now, context.environment, Purpose::Backup))
                 .any(is_other)
@@ -273,6 +274,7 @@ impl Replica {
         debug_assert!(self.transfers.attempt.is_none());
         let (now, epoch) = (context.now, self.get_epoch());
         let replaced = copy.filter(|copy| copy.is_in_place).map(|copy| copy.target.replica);
+        let keeps_process = copy.is_some_and(|copy| copy.keeps_process);
         let transfers = &mut self.transfers;
         let has_pages = (transfers.list_pages_hosts(now, context.environment, Purpose::Backup))
             .any(|host| host == target);
@@ -284,7 +286,8 @@ impl Replica {
             sequence: transfers.attempt_count,
             kind,
             replaced,
-            is_incremental: replaced.is_some() || has_pages,
+            keeps_process,
+            is_incremental: (replaced.is_some() && !keeps_process) || has_pages,
             is_for_new_match: epoch <= Epoch(1)
                 && now - self.epoch_started_at < START_BACKLOG_TIMEOUT,
         };
@@ -344,7 +347,7 @@ impl Replica {
         }
         // The target has dropped a process that was damaged or hung, and now starts a new one.
         if failure == Failure::Error
-            && attempt.has_most_pages
+            && (attempt.has_most_pages || attempt.is_in_place)
             && !attempt.has_snapshot()
             && attempt.copy_id != transfers.repeated_copy_id
             && attempt.copy_id.is_some()

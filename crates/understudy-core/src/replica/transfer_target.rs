@@ -12,14 +12,15 @@ impl IncomingTransfer {
     pub fn should_discard_process(&self, replica: &Replica) -> bool {
         self.kind == TransferKind::Foreground
             && self.replaced == Some(replica.get_id())
+            && !self.keeps_process
             && replica.has_process()
             && replica.is_running_step()
     }
 }
 
 /// Checks `transfer` against the `replicas` of its match on this host. The one that it repairs gives up its
-/// process, and any that it displaces begins to leave. The caller then advances them, which puts their
-/// processes in the pool.
+/// process, unless the transfer `keeps_process`, and any that it displaces begins to leave. The caller then
+/// advances them, which puts their processes in the pool.
 pub fn check_replicas<'a>(
     now: HostTime,
     transfer: &IncomingTransfer,
@@ -43,8 +44,11 @@ pub fn check_replicas<'a>(
         return if replicas.is_empty() { Ok(()) } else { Err(Refusal::Retiring) };
     };
     let replica = replicas.into_iter().find(|it| it.get_id() == id).ok_or(Refusal::NoFollower)?;
-    if !replica.yield_process(transfer.epoch) {
+    if !replica.is_following_epoch(epoch) {
         return Err(Refusal::NoFollower);
+    }
+    if !transfer.keeps_process {
+        replica.node.discard_process();
     }
     replica.record_incoming_transfer(now, transfer);
     Ok(())

@@ -37,6 +37,8 @@ pub struct IncomingTransfer {
     pub kind: TransferKind,
     /// The replica on the target that loads the snapshot in place. Otherwise a snapshot creates a learner.
     pub replaced: Option<ReplicaId>,
+    /// Whether that replica keeps its process until a second one has loaded the whole snapshot.
+    pub keeps_process: bool,
     /// Whether the target probably holds most pages.
     pub is_incremental: bool,
     /// Whether the command that starts the match may still wait for it.
@@ -229,6 +231,7 @@ mod tests {
             id,
             kind,
             replaced: None,
+            keeps_process: false,
             is_incremental: false,
             sequence: id.0,
             is_for_new_match: false,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use understudy_core::quorum::End;
 use understudy_protocol::ids::{Epoch, ReplicaId};
+use understudy_protocol::replication::ProgramState;
 
 use crate::program::Program;
 
@@ -21,6 +22,10 @@ pub enum Violation {
     DamagedOutput,
     /// The match was recorded as lost after failures that it must survive.
     AvoidableLoss,
+    /// A replica has retired while the record names it.
+    RetiredMember,
+    /// No output has followed the last fault within the time of P5.
+    LateResumption,
     /// The match neither plays with all its copies nor has ended, long after the last fault.
     NoProgress,
 }
@@ -30,6 +35,8 @@ pub struct Checker {
     pub violation: Option<Violation>,
     /// The digests of the released steps, from step 1.
     pub released_digests: Vec<u64>,
+    /// The perturbations on which those steps depend.
+    released_perturbations: Vec<(u64, u64)>,
     /// For each digest: a bit for each host on which a process has had it.
     holders: HashMap<u64, u32>,
     pub sent_step: u64,
@@ -70,7 +77,15 @@ impl Checker {
             self.require(!(is_damaged && self.expects_intact_output), Violation::DamagedOutput);
             self.require(self.final_step.is_none_or(|it| step <= it), Violation::LostOutput);
             self.released_digests.extend(&program.digests[known_count..step as usize]);
+            self.released_perturbations = program.list_perturbations(step).collect();
         }
+    }
+
+    /// Returns whether `program` has the released results, or will have them when it has run the log.
+    pub fn can_continue(&self, program: &Program) -> bool {
+        let perturbations = program.list_perturbations(self.released_digests.len() as u64);
+        program.state != ProgramState::Crashed
+            && perturbations.eq(self.released_perturbations.iter().copied())
     }
 
     /// Checks the replicas that have a lease at `now`, each with its epoch and its released step.

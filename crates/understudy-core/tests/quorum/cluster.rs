@@ -7,7 +7,7 @@ use understudy_core::quorum::{
     Activity, ArbiterReply, ArbiterRequest, End, Node, Settings, Snapshot,
 };
 use understudy_protocol::codec::{decode_value, encode_value};
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::records::Member;
 use understudy_protocol::replication::{Body, Configuration, CpuPressure, Message, ProgramState};
 
@@ -34,9 +34,13 @@ pub struct Parameters {
     /// The percentage of datagrams in which one byte changes. No promise holds then.
     pub corruption_percentage: u32,
     pub step_duration: u64,
+    /// The least time that a snapshot takes to arrive.
+    pub min_copy_duration: u64,
     pub max_record_bytes: usize,
     /// The largest difference between the rates of two clocks, in millionths.
     pub clock_skew: u64,
+    /// Whether the hosts that a random search crashes stay down.
+    pub has_permanent_crashes: bool,
     pub defect: Option<Defect>,
 }
 
@@ -51,8 +55,10 @@ impl Default for Parameters {
             delay_percentage: 0,
             corruption_percentage: 0,
             step_duration: 100 * MICROSECOND,
+            min_copy_duration: 0,
             max_record_bytes: 300,
             clock_skew: 9_000,
+            has_permanent_crashes: false,
             defect: None,
         }
     }
@@ -68,6 +74,8 @@ pub enum Event {
     /// From a replica that still waits, if any. It has the digests of the sender if it records an end.
     ArbiterRequest(Option<ReplicaId>, ArbiterRequest, Vec<u64>),
     ArbiterReply(ReplicaId, ArbiterReply),
+    /// A copy in place begins to overwrite the process of this replica. It has the epoch of the sender.
+    TransferStart(ReplicaId, Epoch),
     SnapshotArrival {
         source: (usize, ReplicaId),
         id: u64,
@@ -91,6 +99,11 @@ pub struct Cluster {
     pub next_operation: Option<Operation>,
     /// The failures beyond crashes that the match has had: damage and preemptions.
     pub drift_count: usize,
+    pub has_damage: bool,
+    /// Whether a fault has asked for an exit or a stop.
+    pub is_end_requested: bool,
+    /// The end of the last fault that has one.
+    pub faults_end_at: u64,
     pub datagram_count: u64,
     pub snapshot_count: usize,
     /// The pressure on each host that is not starved.
@@ -121,6 +134,9 @@ impl Cluster {
             replicas: Vec::new(),
             next_operation: None,
             drift_count: 0,
+            has_damage: false,
+            is_end_requested: false,
+            faults_end_at: 0,
             datagram_count: 0,
             snapshot_count: 0,
             cpu_pressure: CpuPressure::Low,
@@ -204,16 +220,25 @@ impl Cluster {
         self.arbiter.record.as_ref()?.end
     }
 
-    /// Returns whether the match plays with all its copies, and nothing else is left of it.
+    /// Returns whether the match plays with all copies that have a host, and nothing else is left of it.
     pub fn is_settled(&self) -> bool {
-        self.replicas.len() == self.parameters.member_count
+        let member_count = self.parameters.member_count.min(self.network.count_remaining_hosts());
+        let is_primary_settled = |node: &Node| match member_count < self.parameters.member_count {
+            true => {
+                node.get_activity() == Activity::Repairing
+                    && node.are_members_stable()
+                    && node.get_configuration().members.len() == member_count
+            }
+            false => node.get_activity() == Activity::Settled,
+        };
+        self.replicas.len() == member_count
             && self
                 .checker
                 .send_times
                 .last()
                 .is_some_and(|time| self.now - time < 100 * MILLISECOND)
             && self.find_primary().is_some_and(|primary| {
-                primary.node.get_activity() == Activity::Settled
+                is_primary_settled(&primary.node)
                     && self.arbiter.get_configuration() == Some(primary.node.get_configuration())
             })
     }
@@ -286,6 +311,14 @@ impl Cluster {
                 self.trace_event(|| format!("{} gets {}", replica.0, describe_reply(&reply)));
                 let Some(index) = self.find_index(replica) else { return };
                 self.replicas[index].node.handle_arbiter_reply(now, reply);
+                replica
+            }
+            Event::TransferStart(replica, epoch) => {
+                let Some(index) = self.find_index(replica) else { return };
+                let node = &mut self.replicas[index].node;
+                if node.get_configuration().epoch == epoch {
+                    node.discard_process();
+                }
                 replica
             }
             Event::SnapshotArrival { source, id, target, is_in_place, state, program } => {
@@ -442,8 +475,8 @@ impl Cluster {
     }
 
     /// Returns whether the members in the record have had no more failures than P6 allows. A process
-    /// that is discarded or has drifted counts as one.
-    fn must_survive(&self) -> bool {
+    /// that is discarded or has drifted counts as one, unless a seal quorum is left with a process that can continue.
+    pub fn must_survive(&self) -> bool {
         let members = &self.arbiter.get_configuration().unwrap().members;
         let has_failed = |member: &&Member| {
             let process = self
@@ -451,7 +484,15 @@ impl Cluster {
                 .and_then(|index| self.replicas[index].process.as_ref());
             process.is_none_or(|process| process.program.state == ProgramState::Crashed)
         };
+        let survivors =
+            members.iter().filter_map(|it| Some(&self.replicas[self.find_index(it.replica)?]));
+        let crash_count = members.len() - survivors.clone().count();
+        let mut processes = survivors.flat_map(|replica| &replica.process);
+        // Nobody can deny a digest entry whose author and verifier have both crashed.
+        let max_crash_count = if self.drift_count > 0 { 1 } else { members.len().min(3) - 1 };
         members.iter().filter(has_failed).count() + self.drift_count < members.len().min(3)
+            || (crash_count <= max_crash_count
+                && processes.any(|process| self.checker.can_continue(&process.program)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::quorum::{
-    ArbiterOperation, ArbiterReply, ArbiterRequest, Environment, LearnerRequest, Node,
+    ArbiterOperation, ArbiterReply, ArbiterRequest, Completion, Environment, LearnerRequest, Node,
 };
 use understudy_protocol::codec::{decode_prefix, encode_value};
 use understudy_protocol::ids::{AgentId, ReplicaId};
@@ -11,6 +11,7 @@ use understudy_protocol::replication::{
     ClockSample, CpuPressure, HostReport, Message, ProgramState,
 };
 
+use crate::checker::Violation;
 use crate::cluster::{Cluster, Event};
 use crate::network::{MICROSECOND, MILLISECOND, SECOND, SUSPICION_TIMEOUT, get_host_index};
 use crate::program::{Operation, Process, Record};
@@ -196,6 +197,10 @@ impl Cluster {
         };
         let deadline = replica.node.send_messages(now, step_deadline, environment);
         if let Some(completion) = replica.node.get_completion() {
+            let record = self.arbiter.get_configuration();
+            let is_member = record.is_some_and(|it| it.find_member_index(id).is_some());
+            self.checker
+                .require(completion != Completion::Retired || !is_member, Violation::RetiredMember);
             return self.trace_event(|| format!("{} completes: {completion:?}", id.0));
         }
         assert!(deadline > Some(now), "a node has no deadline in the future: {:#?}", replica.node);
@@ -309,6 +314,15 @@ impl Cluster {
             self.trace_event(|| format!("{} requests {request:?}", replica.get_id().0));
             let delay = self.random.u64(5..if request.is_urgent { 20 } else { 300 }) * MILLISECOND;
             replica.transfer = Some((request.id, self.now + delay));
+            let target = get_host_index(request.target.host.agent);
+            if request.is_in_place
+                && !request.keeps_process
+                && self.network.is_reachable(self.now, replica.host, target)
+            {
+                let epoch = replica.node.get_configuration().epoch;
+                let event = Event::TransferStart(request.target.replica, epoch);
+                self.schedule_event(self.now + MILLISECOND, target, event);
+            }
         }
         let ready_time = replica.transfer.unwrap().1;
         if let Some(snapshot) =
@@ -322,7 +336,8 @@ impl Cluster {
                 state: encode_value(&snapshot),
                 program: Box::new(replica.process.as_ref().unwrap().program.clone()),
             };
-            let time = self.now + self.random.u64(1..20) * MILLISECOND;
+            let time =
+                self.now + self.parameters.min_copy_duration + self.random.u64(1..20) * MILLISECOND;
             self.schedule_event(time, get_host_index(request.target.host.agent), event);
             replica.transfer = Some((request.id, u64::MAX));
             return u64::MAX;

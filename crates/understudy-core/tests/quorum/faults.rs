@@ -1,9 +1,10 @@
 //! The faults that a match must survive, and defects that the checks must find.
 
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::replication::{Body, Departure, EntryPosition, Message, TakeoverCause};
 
 use crate::cluster::Cluster;
-use crate::network::{FAILURE_TIMEOUT, Interval, OVERDUE_TIMEOUT, SUSPICION_TIMEOUT};
+use crate::network::{FAILURE_TIMEOUT, FOREVER, Interval, OVERDUE_TIMEOUT, SUSPICION_TIMEOUT};
 use crate::program::Operation;
 
 /// A fault of one host, or of the whole match.
@@ -49,6 +50,10 @@ pub enum Defect {
     PollMeansReplicaNotFound,
     /// The primary takes every copy for an independent execution.
     CopyIsCertified,
+    /// After a takeover, no report of a new copy arrives.
+    CopyIsSilent,
+    /// A learner that leaves takes any configuration without it for its dismissal, even a stale one.
+    OmissionMeansDismissal,
 }
 
 impl Defect {
@@ -70,6 +75,17 @@ impl Defect {
             (Self::CopyIsCertified, Body::Acknowledgement(report)) => {
                 report.execution.process.iter_mut().for_each(|it| it.certification_position = None);
             }
+            (Self::CopyIsSilent, Body::Acknowledgement(report)) if message.epoch > Epoch(1) => {
+                return report
+                    .execution
+                    .process
+                    .is_none_or(|it| it.certification_position.is_none());
+            }
+            (Self::OmissionMeansDismissal, Body::Configuration { configuration, .. })
+                if configuration.find_member_index(message.receiver).is_none() =>
+            {
+                message.body = Body::Dismissed { sequence: u64::MAX };
+            }
             _ => {}
         }
         true
@@ -84,10 +100,15 @@ impl Cluster {
         });
         let (now, end, local_now) =
             (self.now, self.now + duration, self.network.read_clock(host, self.now));
+        self.is_end_requested |= matches!(fault, Fault::Exit | Fault::Stop);
+        if duration < FOREVER {
+            self.faults_end_at = self.faults_end_at.max(end);
+        }
         let (interval, target) = (Interval { start: now, end }, &mut self.network.hosts[host]);
         let mut replicas = self.replicas.iter_mut().filter(|replica| replica.host == host);
         match fault {
             Fault::Crash => {
+                target.is_destroyed |= duration >= FOREVER;
                 target.down.extend_to(now, end);
                 (target.restart_count, target.pause) =
                     (target.restart_count + 1, Interval::default());
@@ -122,6 +143,9 @@ impl Cluster {
             Fault::Damage(slice, value, is_fatal) => {
                 if let Some(process) = replicas.find_map(|replica| replica.process.as_mut()) {
                     process.program.slices[slice] ^= value;
+                    let step = process.program.step + 1;
+                    process.program.perturbations.push((step, value ^ (slice as u64) << 32));
+                    self.has_damage = true;
                     (process.program.is_damaged[slice], process.program.crashes_on_damage) =
                         (true, is_fatal);
                     self.drift_count += 1;

@@ -8,6 +8,8 @@ use understudy_protocol::time::HostTime;
 pub const MICROSECOND: u64 = 1_000;
 pub const MILLISECOND: u64 = 1_000 * MICROSECOND;
 pub const SECOND: u64 = 1_000 * MILLISECOND;
+/// The duration of a fault that does not end.
+pub const FOREVER: u64 = 10_000 * SECOND;
 
 pub const OVERDUE_TIMEOUT: u64 = 12 * MILLISECOND;
 pub const SUSPICION_TIMEOUT: u64 = 30 * MILLISECOND;
@@ -39,6 +41,8 @@ impl Interval {
 pub struct Host {
     pub restart_count: u64,
     pub down: Interval,
+    /// Whether it has crashed for good.
+    pub is_destroyed: bool,
     pub pause: Interval,
     /// The rate of its clock, in millionths.
     pub clock_rate: u64,
@@ -71,6 +75,10 @@ impl Network {
             (0..host_count).map(|_| Host { clock_rate: get_clock_rate(), ..Host::default() });
         let intervals = vec![vec![Interval::default(); host_count]; host_count];
         Self { hosts: hosts.collect(), cuts: intervals.clone(), false_verdicts: intervals }
+    }
+
+    pub fn count_remaining_hosts(&self) -> usize {
+        self.hosts.iter().filter(|host| !host.is_destroyed).count()
     }
 
     pub fn get_agent(&self, host: usize) -> AgentId {

@@ -45,6 +45,8 @@ pub struct Program {
     pub is_damaged: [bool; SLICE_COUNT],
     /// The first step whose output depends on a damaged slice.
     pub damaged_step: Option<u64>,
+    /// The step and the value of each damage and preemption. No other process reproduces those from the log.
+    pub perturbations: Vec<(u64, u64)>,
     /// Whether damage to slice 0 makes the next step crash.
     pub crashes_on_damage: bool,
     pub state: ProgramState,
@@ -55,6 +57,10 @@ pub struct Program {
 impl Program {
     pub fn get_digest(&self, step: u64) -> u64 {
         step.checked_sub(1).map_or(0, |index| self.digests[index as usize])
+    }
+
+    pub fn list_perturbations(&self, last_step: u64) -> impl Iterator<Item = (u64, u64)> {
+        self.perturbations.iter().copied().filter(move |(step, _)| *step <= last_step)
     }
 
     /// `noise` differs between processes, and only a preemption reads it.
@@ -101,6 +107,7 @@ impl Program {
             }
             Operation::Preempt => {
                 self.slices[0] = combine_hashes(self.slices[0], noise);
+                self.perturbations.push((self.step, noise));
                 result.was_preempted = true;
             }
             Operation::Exit => self.state = ProgramState::Exited,

@@ -6,10 +6,8 @@ use understudy_protocol::replication::Departure;
 use crate::cluster::{Cluster, Parameters};
 use crate::driver::TICK_INTERVAL;
 use crate::faults::Fault;
-use crate::network::{MILLISECOND, SECOND};
-use crate::scenarios::{
-    FOREVER, get_record, inject_fault, list_hosts, run_scenario, wait_until_settled,
-};
+use crate::network::{FOREVER, MILLISECOND, SECOND};
+use crate::scenarios::{get_record, inject_fault, list_hosts, run_scenario, wait_until_settled};
 
 /// Runs until the arbiter stores a write, and keeps its reply from `host` for `duration`.
 fn hide_next_write(cluster: &mut Cluster, host: usize, duration: u64) {

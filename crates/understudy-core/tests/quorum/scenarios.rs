@@ -7,9 +7,9 @@ use understudy_protocol::replication::{Configuration, CpuPressure, Departure};
 use crate::cluster::{Cluster, Parameters};
 use crate::driver::TICK_INTERVAL;
 use crate::faults::Fault;
-use crate::network::{FAILURE_TIMEOUT, MILLISECOND, OVERDUE_TIMEOUT, SECOND, get_host_index};
-
-pub const FOREVER: u64 = 10_000 * SECOND;
+use crate::network::{
+    FAILURE_TIMEOUT, FOREVER, MILLISECOND, OVERDUE_TIMEOUT, SECOND, get_host_index,
+};
 
 /// One tick and the failure timeout, then a claim of up to 15 ms and the seal.
 const TAKEOVER_FREEZE: u64 = TICK_INTERVAL + FAILURE_TIMEOUT + 20 * MILLISECOND;
@@ -438,5 +438,141 @@ fn lazy_followers_do_not_wait_for_their_batch_while_the_driver_requests_executio
             requested_lag <= 140 * MILLISECOND && batch_lag > 140 * MILLISECOND,
             "{requested_lag}, {batch_lag}"
         );
+    });
+}
+
+#[test]
+fn the_primary_can_crash_while_it_repairs_the_only_follower_that_could_continue() {
+    for fault in [Fault::Preemption, Fault::Damage(2, 1, false)] {
+        run_scenario(2, |cluster| {
+            inject_fault(cluster, 1, fault.clone(), 0);
+            while cluster.find_primary().unwrap().node.get_copy_request().is_none() {
+                assert!(cluster.now < 10 * SECOND);
+                cluster.run_for(MILLISECOND);
+            }
+            cluster.run_for(3 * MILLISECOND);
+            inject_fault(cluster, 0, Fault::Crash, FOREVER);
+            cluster.run_for(SECOND);
+            assert_freeze(cluster, 300 * MILLISECOND);
+            wait_until_settled(cluster, 20 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn a_vote_on_a_preemption_does_not_wait_for_dead_members() {
+    for (member_count, crash_count) in [(2, 1), (3, 1), (4, 2)] {
+        for first_index in [0, 1] {
+            run_scenario(member_count, |cluster| {
+                for &host in &list_hosts(cluster)[first_index..][..crash_count] {
+                    cluster.inject_fault(host, Fault::Crash, FOREVER);
+                }
+                cluster.inject_fault(0, Fault::Preemption, 0);
+                cluster.run_for(2 * SECOND);
+                assert_eq!(cluster.next_operation, None);
+                assert_freeze(cluster, 300 * MILLISECOND);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_follower_does_not_depose_a_primary_that_the_other_follower_hears() {
+    run_scenario(3, |cluster| {
+        let hosts = list_hosts(cluster);
+        // The primary cannot remove that follower, and a hand-over does not reach the other.
+        cluster.inject_fault(hosts[0], Fault::Cut(1 << hosts[2], 1 << hosts[2]), 3 * SECOND);
+        hosts[..2].iter().for_each(|it| cluster.inject_fault(*it, Fault::ArbiterCut, 3 * SECOND));
+        cluster.run_for(2_900 * MILLISECOND);
+        assert_eq!(get_record(cluster).epoch.0, 1);
+    });
+}
+
+#[test]
+fn two_members_in_a_partition_do_not_keep_deposing_each_other() {
+    run_scenario(2, |cluster| {
+        cluster.parameters.min_copy_duration = 700 * MILLISECOND;
+        let hosts = list_hosts(cluster);
+        cluster.inject_fault(hosts[0], Fault::Cut(1 << hosts[1], 1 << hosts[1]), 5 * SECOND);
+        cluster.run_for(5 * SECOND);
+        println!("epoch {}", get_record(cluster).epoch);
+        assert_freeze(cluster, 1_200 * MILLISECOND);
+        assert!(get_record(cluster).epoch.0 <= 3);
+    });
+}
+
+#[test]
+fn two_drains_leave_three_members_if_one_host_is_free() {
+    run_scenario(4, |cluster| {
+        let hosts = list_hosts(cluster);
+        let free_host = (0..).find(|host| !hosts.contains(host)).unwrap();
+        (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = host != free_host);
+        for &host in &hosts[2..] {
+            cluster.inject_fault(host, Fault::Departure(Departure::Drain), 0);
+        }
+        for _ in 0..3_000 {
+            cluster.run_for(MILLISECOND);
+            assert!(get_record(cluster).members.len() >= 3);
+        }
+        assert_eq!(list_hosts(cluster).len(), cluster.replicas.len());
+        assert!(hosts[2..].iter().all(|host| !list_hosts(cluster).contains(host)));
+    });
+}
+
+#[test]
+fn the_only_surviving_follower_stays_although_its_host_evicts_it() {
+    run_scenario(4, |cluster| {
+        (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+        let hosts = list_hosts(cluster);
+        cluster.inject_fault(hosts[0], Fault::ArbiterOutage, 500 * MILLISECOND);
+        cluster.inject_fault(hosts[3], Fault::Departure(Departure::Eviction), 0);
+        hosts[1..3].iter().for_each(|host| cluster.inject_fault(*host, Fault::Crash, FOREVER));
+        cluster.run_for(3 * SECOND);
+        assert_freeze(cluster, SECOND);
+    });
+}
+
+/// Pauses two followers briefly in an outage of the arbiter that lasts for 3 s more, and returns the hosts.
+fn pause_followers_in_outage(cluster: &mut Cluster) -> Vec<usize> {
+    let hosts = list_hosts(cluster);
+    cluster.inject_fault(0, Fault::ArbiterOutage, 5 * SECOND);
+    cluster.run_for(SECOND);
+    hosts[2..].iter().for_each(|host| cluster.inject_fault(*host, Fault::Pause, 300 * MILLISECOND));
+    cluster.run_for(SECOND);
+    hosts
+}
+
+#[test]
+fn a_pause_of_followers_in_an_outage_of_the_arbiter_leaves_no_claim_for_fewer_members() {
+    for member_count in [3, 4] {
+        run_scenario(member_count, |cluster| {
+            pause_followers_in_outage(cluster);
+            cluster.run_for(5 * SECOND);
+            assert_eq!(cluster.arbiter.write_count, 0);
+        });
+    }
+}
+
+#[test]
+fn the_backup_can_crash_after_a_pause_of_the_other_followers_in_an_outage_of_the_arbiter() {
+    run_scenario(4, |cluster| {
+        let hosts = pause_followers_in_outage(cluster);
+        cluster.inject_fault(hosts[1], Fault::Crash, FOREVER);
+        cluster.run_for(2 * SECOND);
+        assert_freeze(cluster, 400 * MILLISECOND);
+    });
+}
+
+#[test]
+fn the_only_follower_keeps_a_blocked_process_until_its_copy_is_complete() {
+    run_scenario(2, |cluster| {
+        (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+        cluster.parameters.min_copy_duration = SECOND;
+        inject_fault(cluster, 1, Fault::ProcessBlock, 700 * MILLISECOND);
+        cluster.run_for(650 * MILLISECOND);
+        assert!(cluster.find_primary().unwrap().node.get_copy_request().is_some());
+        inject_fault(cluster, 0, Fault::Crash, FOREVER);
+        (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = false);
+        wait_until_settled(cluster, 3 * SECOND);
     });
 }

@@ -11,11 +11,15 @@ use understudy_protocol::replication::Departure;
 use crate::checker::Violation;
 use crate::cluster::{Cluster, Parameters};
 use crate::faults::{Defect, Fault};
-use crate::network::{MICROSECOND, MILLISECOND, SECOND, get_host_index};
+use crate::network::{FOREVER, MICROSECOND, MILLISECOND, SECOND, get_host_index};
 use crate::program::SLICE_COUNT;
 
 /// It exceeds the longest delay of a repair.
 const RECOVERY_TIMEOUT: u64 = 400 * SECOND;
+
+/// The time of promise P5, and what it adds for a vote on damage.
+const RESUMPTION_TIMEOUT: u64 = 3 * SECOND;
+const VOTE_TIMEOUT: u64 = 15 * SECOND;
 
 const FAULT_KIND_COUNT: u32 = 17;
 
@@ -25,11 +29,13 @@ enum Outcome {
     Settled,
     Ended,
     Lost,
+    /// Hosts are gone for good: more than P6 allows, or all but one.
+    Frozen,
     /// The arbiter has lost the record, and no primary had a commit quorum.
     NeedsOperator,
 }
 
-fn generate_parameters(random: &mut fastrand::Rng, defect: Option<Defect>) -> Parameters {
+fn generate_parameters(random: &mut fastrand::Rng) -> Parameters {
     let member_count = [2, 3, 4, 4, 4][random.usize(..5)];
     let mut choose_percentage = |limit| if random.bool() { random.u32(..=limit) } else { 0 };
     let [loss_percentage, duplication_percentage, delay_percentage] =
@@ -43,7 +49,6 @@ fn generate_parameters(random: &mut fastrand::Rng, defect: Option<Defect>) -> Pa
         delay_percentage,
         step_duration: (20 * MICROSECOND) << random.u32(..9),
         max_record_bytes: [0, 300, 300, 3_000, 30_000][random.usize(..5)],
-        defect,
         ..Parameters::default()
     }
 }
@@ -96,13 +101,52 @@ fn choose_host(cluster: &Cluster, random: &mut fastrand::Rng) -> usize {
     replica.map_or(0, |replica| replica.host)
 }
 
-/// Ends all faults, and checks that the match gets all its copies or ends.
+/// Returns whether no promise requires the match to play again.
+fn may_stop(cluster: &Cluster) -> bool {
+    cluster.arbiter.record.as_ref().is_none_or(|record| record.end.is_some())
+        || cluster.network.count_remaining_hosts() < 2
+        || !cluster.must_survive()
+}
+
+/// Checks that output resumes in time after the last fault.
+fn check_resumption(cluster: &mut Cluster) {
+    cluster.run_for(cluster.faults_end_at.saturating_sub(cluster.now));
+    // A sole survivor cannot tell its preemption from damage, which two absent replicas could reveal.
+    let dead_count = cluster.parameters.host_count - cluster.network.count_remaining_hosts();
+    let may_await_vote = cluster.has_damage || (cluster.drift_count > 0 && dead_count >= 2);
+    let timeout = RESUMPTION_TIMEOUT + if may_await_vote { VOTE_TIMEOUT } else { 0 };
+    // A stop or an exit that is pending ends the output.
+    let (sent_step, is_ending) = (cluster.checker.sent_step, cluster.is_end_requested);
+    let has_resumed = cluster.run_until(timeout, |cluster| {
+        cluster.checker.sent_step > sent_step || is_ending || may_stop(cluster)
+    });
+    if !has_resumed {
+        trace_nodes(cluster);
+    }
+    cluster.checker.require(has_resumed, Violation::LateResumption);
+}
+
+fn trace_nodes(cluster: &Cluster) {
+    cluster.trace_event(|| {
+        format!("{:#?}", Vec::from_iter(cluster.replicas.iter().map(|it| &it.node)))
+    });
+}
+
+/// Ends all faults but the permanent crashes, and checks that the match gets all its copies or ends.
 fn check_recovery(cluster: &mut Cluster) -> Outcome {
     let parameters = &mut cluster.parameters;
     (parameters.loss_percentage, parameters.delay_percentage) = (0, 0);
     cluster.replicas.iter_mut().for_each(|replica| replica.node.set_departure(None));
-    cluster
-        .run_until(RECOVERY_TIMEOUT, |cluster| cluster.is_settled() || cluster.replicas.is_empty());
+    check_resumption(cluster);
+    let has_lost_hosts = cluster.network.count_remaining_hosts() < cluster.parameters.host_count;
+    let is_frozen =
+        |cluster: &Cluster| has_lost_hosts && cluster.get_end().is_none() && may_stop(cluster);
+    let deadline = cluster.now + 2 * VOTE_TIMEOUT;
+    cluster.run_until(RECOVERY_TIMEOUT, |cluster| {
+        cluster.is_settled()
+            || cluster.replicas.is_empty()
+            || (cluster.now > deadline && is_frozen(cluster))
+    });
     let is_releasing = |activity| matches!(activity, Activity::Settled | Activity::Repairing);
     let has_primary =
         cluster.replicas.iter().any(|replica| is_releasing(replica.node.get_activity()));
@@ -112,17 +156,23 @@ fn check_recovery(cluster: &mut Cluster) -> Outcome {
         Some(End::Loss) => (Outcome::Lost, cluster.replicas.is_empty()),
         Some(_) => (Outcome::Ended, cluster.replicas.is_empty()),
         None if cluster.arbiter.record.is_none() => (Outcome::NeedsOperator, !has_primary),
-        // An agent records this loss, since no member is left to do so.
+        None if !cluster.is_settled() && is_frozen(cluster) => (Outcome::Frozen, true),
+        // No member retires, so all have crashed. An agent records this loss.
         None if !has_member => (Outcome::Lost, cluster.replicas.is_empty()),
         None => (Outcome::Settled, cluster.is_settled()),
     };
     if !is_complete {
-        cluster.trace_event(|| {
-            format!("{:#?}", Vec::from_iter(cluster.replicas.iter().map(|it| &it.node)))
-        });
+        trace_nodes(cluster);
     }
     cluster.checker.require(is_complete, Violation::NoProgress);
     outcome
+}
+
+/// Crashes `host` for `duration`, or for good if the cluster has permanent crashes and two other hosts.
+fn crash_host(cluster: &mut Cluster, host: usize, duration: u64) {
+    let is_permanent =
+        cluster.parameters.has_permanent_crashes && cluster.network.count_remaining_hosts() > 2;
+    cluster.inject_fault(host, Fault::Crash, if is_permanent { FOREVER } else { duration });
 }
 
 /// Injects a random subset of all kinds of faults, without regard to what the match can survive.
@@ -133,7 +183,11 @@ fn inject_any_faults(cluster: &mut Cluster, random: &mut fastrand::Rng) {
     for _ in 0..random.u32(1..16) {
         let kind = kinds[random.usize(..kinds.len())];
         let (host, fault) = (choose_host(cluster, random), generate_fault(random, kind));
-        cluster.inject_fault(host, fault, random.u64(..8 * SECOND) >> random.u32(..9));
+        let duration = random.u64(..8 * SECOND) >> random.u32(..9);
+        match fault {
+            Fault::Crash => crash_host(cluster, host, duration),
+            fault => cluster.inject_fault(host, fault, duration),
+        }
         cluster.run_for(random.u64(..2 * SECOND) >> random.u32(..12));
     }
 }
@@ -159,9 +213,63 @@ fn inject_double_crash(cluster: &mut Cluster, random: &mut fastrand::Rng) {
         members.iter().map(|member| get_host_index(member.host.agent)).collect();
     random.shuffle(&mut hosts);
     for &host in &hosts[..crash_count] {
-        cluster.inject_fault(host, Fault::Crash, random.u64(SECOND..10 * SECOND));
+        crash_host(cluster, host, random.u64(SECOND..10 * SECOND));
         cluster.run_for(random.u64(..2 * MILLISECOND));
     }
+}
+
+/// Crashes one member around a preemption, or around damage that no output shows yet.
+fn inject_crash_at_repair(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    (cluster.parameters.loss_percentage, cluster.parameters.delay_percentage) = (0, 0);
+    cluster.run_until(RECOVERY_TIMEOUT, Cluster::is_settled);
+    let hosts: Vec<_> = cluster.replicas.iter().map(|replica| replica.host).collect();
+    let fault = match random.bool() {
+        true => Fault::Preemption,
+        false => Fault::Damage(random.usize(1..SLICE_COUNT), 1, false),
+    };
+    let is_crash_first = random.u32(..4) == 0;
+    let crashed_host = hosts[random.usize(..hosts.len()) * usize::from(random.bool())];
+    if is_crash_first {
+        crash_host(cluster, crashed_host, 10 * SECOND);
+        cluster.run_for(random.u64(..SECOND));
+    }
+    cluster.inject_fault(hosts[random.usize(..hosts.len())], fault, 0);
+    if !is_crash_first {
+        let has_copy = |cluster: &Cluster| {
+            cluster.replicas.iter().any(|replica| replica.node.get_copy_request().is_some())
+        };
+        if random.bool() {
+            cluster.run_until(5 * SECOND, has_copy);
+        }
+        cluster.run_for(random.u64(..100 * MILLISECOND) >> random.u32(..6));
+        crash_host(cluster, crashed_host, 10 * SECOND);
+    }
+}
+
+/// Drains the host of a learner when the primary crashes, which may just have made it a member.
+fn inject_drain_at_promotion(cluster: &mut Cluster, random: &mut fastrand::Rng) {
+    cluster.run_until(RECOVERY_TIMEOUT, Cluster::is_settled);
+    let list_hosts = |cluster: &Cluster| -> Vec<_> {
+        let members = &cluster.arbiter.get_configuration().unwrap().members;
+        members.iter().map(|member| get_host_index(member.host.agent)).collect()
+    };
+    let (hosts, deadline) = (list_hosts(cluster), cluster.now + 5 * SECOND);
+    let departure = Fault::Departure(Departure::Migration(None));
+    cluster.inject_fault(hosts[random.usize(1..hosts.len())], departure, 0);
+    while list_hosts(cluster) == hosts && cluster.now < deadline {
+        cluster.run_for(MILLISECOND / 2);
+    }
+    let new_hosts = list_hosts(cluster);
+    let Some(&new_host) = new_hosts.iter().find(|host| !hosts.contains(host)) else { return };
+    crash_host(cluster, new_hosts[0], 10 * SECOND);
+    let departure = random.choice([Departure::Drain, Departure::Eviction]).unwrap();
+    cluster.inject_fault(new_host, Fault::Departure(departure), 0);
+    cluster.inject_fault(
+        new_host,
+        Fault::ArbiterCut,
+        random.u64(..10 * SECOND) >> random.u32(..12),
+    );
+    cluster.run_for(random.u64(..12 * SECOND));
 }
 
 /// Damages a minority in different ways, while the intact members pause for less than a vote.
@@ -264,6 +372,8 @@ fn inject_faults_at_writes(cluster: &mut Cluster, random: &mut fastrand::Rng) {
 type Schedule = (fn(&mut Cluster, &mut fastrand::Rng), bool);
 
 const DOUBLE_CRASH: Schedule = (inject_double_crash, true);
+const CRASH_AT_REPAIR: Schedule = (inject_crash_at_repair, true);
+const DRAIN_AT_PROMOTION: Schedule = (inject_drain_at_promotion, true);
 const MINORITY_DAMAGE: Schedule = (inject_minority_damage, true);
 const EARLY_TAKEOVERS: Schedule = (inject_early_takeovers, false);
 const FAULTS_AT_WRITES: Schedule = (inject_faults_at_writes, false);
@@ -272,10 +382,12 @@ const ANY_FAULTS: Schedule = (inject_any_faults, false);
 fn run_seed(
     seed: u64,
     (inject_faults, must_survive): Schedule,
-    defect: Option<Defect>,
+    configure: impl Fn(&mut Parameters, &mut fastrand::Rng),
 ) -> Result<Outcome, Violation> {
     let mut random = fastrand::Rng::with_seed(seed);
-    let mut cluster = Cluster::new(random.u64(..), generate_parameters(&mut random, defect));
+    let (cluster_seed, mut parameters) = (random.u64(..), generate_parameters(&mut random));
+    configure(&mut parameters, &mut random);
+    let mut cluster = Cluster::new(cluster_seed, parameters);
     cluster.trace_event(|| format!("{:?}", cluster.parameters));
     inject_faults(&mut cluster, &mut random);
     let outcome = check_recovery(&mut cluster);
@@ -289,25 +401,38 @@ fn get_seeds(default_seeds: Range<u64>) -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-#[test]
-fn random_faults_violate_no_promise() {
+/// Runs each seed with the schedule at its index in `schedules`, which repeat.
+fn search_seeds(schedules: &[Schedule], configure: fn(&mut Parameters, &mut fastrand::Rng)) {
     let (mut outcome_counts, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
     for seed in get_seeds(0..1_000) {
-        let schedule =
-            *[DOUBLE_CRASH, MINORITY_DAMAGE, EARLY_TAKEOVERS, FAULTS_AT_WRITES, FAULTS_AT_WRITES]
-                .get(seed as usize % 8)
-                .unwrap_or(&ANY_FAULTS);
-        match catch_unwind(|| run_seed(seed, schedule, None)) {
+        let schedule = schedules[seed as usize % schedules.len()];
+        match catch_unwind(|| run_seed(seed, schedule, configure)) {
             Ok(Ok(outcome)) => *outcome_counts.entry(outcome).or_default() += 1,
             Ok(Err(violation)) => failures.push(format!("seed {seed}: {violation:?}")),
             Err(_) => failures.push(format!("seed {seed}: panic")),
         }
-        if failures.len() >= 20 {
+        if failures.len() >= 60 {
             break;
         }
     }
     println!("{outcome_counts:?}");
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn random_faults_violate_no_promise() {
+    let schedules =
+        [DOUBLE_CRASH, MINORITY_DAMAGE, EARLY_TAKEOVERS, FAULTS_AT_WRITES, FAULTS_AT_WRITES];
+    search_seeds(&[&schedules[..], &[ANY_FAULTS; 3]].concat(), |_, _| {});
+}
+
+#[test]
+fn random_faults_in_full_clusters_with_permanent_crashes_violate_no_promise() {
+    let schedules = [DOUBLE_CRASH, CRASH_AT_REPAIR, CRASH_AT_REPAIR, DRAIN_AT_PROMOTION];
+    search_seeds(&[schedules, [ANY_FAULTS; 4]].concat(), |parameters, random| {
+        parameters.host_count = parameters.member_count + random.usize(..=1);
+        parameters.has_permanent_crashes = true;
+    });
 }
 
 #[test]
@@ -317,7 +442,7 @@ fn corrupt_messages_cause_no_panic() {
         let mut random = fastrand::Rng::with_seed(seed);
         let parameters = Parameters {
             corruption_percentage: random.u32(1..10),
-            ..generate_parameters(&mut random, None)
+            ..generate_parameters(&mut random)
         };
         let mut cluster = Cluster::new(seed, parameters);
         inject_any_faults(&mut cluster, &mut random);
@@ -335,10 +460,12 @@ fn each_check_finds_a_planted_defect() {
         (Defect::VerifierConfirmsAll, ANY_FAULTS, Violation::Unverified),
         (Defect::CopyIsCertified, MINORITY_DAMAGE, Violation::DamagedOutput),
         (Defect::PollMeansReplicaNotFound, DOUBLE_CRASH, Violation::AvoidableLoss),
-        (Defect::SealIsDropped, DOUBLE_CRASH, Violation::NoProgress),
+        (Defect::SealIsDropped, DOUBLE_CRASH, Violation::LateResumption),
+        (Defect::CopyIsSilent, DOUBLE_CRASH, Violation::NoProgress),
+        (Defect::OmissionMeansDismissal, DRAIN_AT_PROMOTION, Violation::RetiredMember),
     ] {
         // An assertion of the node may find the defect first.
-        let is_found = |seed: &u64| matches!(catch_unwind(|| run_seed(*seed, schedule, Some(defect))), Ok(Err(it)) if it == expected);
+        let is_found = |seed: &u64| matches!(catch_unwind(|| run_seed(*seed, schedule, |it, _| it.defect = Some(defect))), Ok(Err(it)) if it == expected);
         let seed = (0..3_000).find(is_found);
         println!("{defect:?} causes {expected:?} under seed {seed:?}");
         assert!(seed.is_some(), "{defect:?} causes no {expected:?}");

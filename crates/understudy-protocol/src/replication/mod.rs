@@ -308,6 +308,8 @@ pub struct ExecutionReport {
     pub attestations: Attestations,
     /// Its process, unless that has failed or was discarded.
     pub process: Option<ProcessReport>,
+    /// Whether it knows that the exit of the program is released, so that it can record that.
+    pub has_released_exit: bool,
 }
 
 /// The last digest entry that a replica has attested in each of the latest epochs in which it has
@@ -488,11 +490,22 @@ pub enum Departure {
     Drain,
     /// At once, if two members remain.
     Eviction,
+    /// Like a migration to this host, which placement has chosen. It does not happen if it would separate
+    /// the members less well, since only an operator may decide that.
+    Relocation(String),
 }
 
 impl Departure {
-    /// Returns the host that a migration names.
+    /// Returns the host that a migration or a relocation names.
     pub fn get_host_name(&self) -> Option<&str> {
-        if let Self::Migration(name) = self { name.as_deref() } else { None }
+        match self {
+            Self::Migration(Some(name)) | Self::Relocation(name) => Some(name),
+            Self::Migration(None) | Self::Drain | Self::Eviction => None,
+        }
+    }
+
+    /// Returns whether the replica stays unless another takes its index.
+    pub fn is_migration(&self) -> bool {
+        matches!(self, Self::Migration(_) | Self::Relocation(_))
     }
 }

@@ -135,8 +135,8 @@ impl World {
                     P1,
                     "the match is recorded as ended, but slot {member} has not reached the exit"
                 );
-                // Other damage may have had no effect before the exit.
-                match self.slots[member].process.program.is_crashing {
+                // Other damage may have had no effect before the exit, and neither has a later crash.
+                match self.slots[member].process.program.has_crashed() {
                     true => self.check_prevailing_state(member),
                     false => Ok(()),
                 }

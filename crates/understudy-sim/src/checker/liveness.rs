@@ -111,7 +111,11 @@ impl World {
         let Some(source) = executors.first() else { return false };
         let get_contents = |slot: &Slot| &self.hosts[slot.host].disk.contents;
         let is_equal = |slot: &&&Slot| {
+            // A copy whose memory differs is never certified, so it cannot verify.
+            let is_certified = |slot: &Slot| slot.get_replica().has_certified_process();
             slot.process.program.noise_hash == source.process.program.noise_hash
+                && (slot.process.program.damage_hash == source.process.program.damage_hash
+                    || (is_certified(slot) && is_certified(source)))
                 && members().all(|it| get_contents(it).is_subset(get_contents(slot)))
         };
         let needs_transfer = executors.iter().filter(is_equal).count() < VERIFIED_COPY_COUNT;

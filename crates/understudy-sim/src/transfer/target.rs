@@ -165,11 +165,15 @@ impl World {
         let state_step = if let Some(id) = request.replaced {
             let slot = self.slots_by_replica[&id];
             let Some(replica) = &mut self.slots[slot].replica else { return false };
+            let is_reusable = replica.has_process() && !replica.is_running_step();
             let decoded = SnapshotState::decode_bytes(&state);
             if decoded.and_then(|state| replica.load_snapshot(now, state)).is_err() {
                 return false;
             }
             let step = replica.get_executed_step();
+            if is_reusable {
+                self.discard_process(slot);
+            }
             self.replace_process(slot, program);
             step
         } else {

@@ -9,7 +9,7 @@ use understudy_sim::scenario::{
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::plan_fault;
-use crate::variants::{SEED_COUNT, assert_each, assert_freeze, run_variants};
+use crate::variants::{SEED_COUNT, assert_each, assert_freeze, run_choices, run_variants};
 use crate::votes::{THREE_OR_FOUR_MEMBERS, run_layouts};
 
 const MEMORY_BYTES: u64 = 32 * MEBIBYTE;
@@ -231,4 +231,19 @@ fn primary_that_starves_during_a_snapshot_hands_over() {
     assert_each(&outcomes, |it| it.fault_count == 2);
     // The hand-over takes 1.3 s. With three members, the former primary then stalls as the verifier for 1 s.
     assert_freeze(&outcomes, 2_500);
+}
+
+#[test]
+fn crash_of_the_primary_during_any_repair_of_a_drifting_match_loses_nothing() {
+    for not_before in [2_010, 2_300, 3_000, 4_000].map(|it| it * MILLISECOND) {
+        let trigger = Trigger::Stage { stage: Stage::SnapshotOrdered, not_before, delay: 0 };
+        let faults = [
+            plan_fault(2_010, Primary, Fault::PersistentDrift, 5_000),
+            PlannedFault { trigger, ..plan_fault(0, Primary, Fault::Crash, 0) },
+            // The run outlasts a vote that waits for the dead primary.
+            plan_fault(25_000, Primary, Fault::Pause, 1),
+        ];
+        let outcomes = run_choices(&[Copies::Two, Copies::Three, Copies::Four], 5, &faults, |_| {});
+        assert_each(&outcomes, |it| !it.is_lost);
+    }
 }

@@ -9,6 +9,7 @@ use crate::fleet::list_late_seeds;
 use crate::isolated_hosts::{plan_arbiter_partition, run_early_crashes};
 use crate::large_matches::check_race_of_members;
 use crate::plans::plan_fault;
+use crate::quorum_promises::count_losses_after_drift;
 use crate::spares::{START, run_with_replay};
 use crate::variants::{run_choices, run_variants, run_with_trace};
 
@@ -86,12 +87,30 @@ fn primary_can_leave_while_the_only_other_rack_is_isolated() {
     }
 }
 
+#[test]
+#[should_panic(expected = "LR2: the match is lost")]
+fn match_survives_the_crash_of_a_drifted_primary_together_with_its_verifier() {
+    assert_eq!(count_losses_after_drift(Copies::Four), [0; 3], "LR2: the match is lost");
+}
+
+#[test]
+#[should_panic(expected = "NC1: the damaged copy wins")]
+fn damaged_primary_of_two_members_is_replaced() {
+    let faults = [plan_fault(START, Primary, Fault::Drift, 0)];
+    let outcomes = run_choices(&[Copies::Two], 3, &faults, |_| {});
+    assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "NC1: the damaged copy wins");
+}
+
 /// Runs the line of `open_failures.jsonl` for `seed`, and panics with `issue_id` and the property that it violates.
+/// Any change of the protocol shifts the race, so it runs with the delays of the next seeds too.
 fn run_open_failure(issue_id: &str, seed: u64) {
     let lines = include_str!("open_failures.jsonl").lines();
     let mut scenarios = lines.map(|line| serde_json::from_str::<Scenario>(line).unwrap());
-    if let Err(violation) = run_with_trace(scenarios.find(|it| it.seed == seed).unwrap()) {
-        panic!("{issue_id}: {violation}");
+    let scenario = scenarios.find(|it| it.seed == seed).unwrap();
+    for seed in seed..seed + 100 {
+        if let Err(violation) = run_with_trace(Scenario { seed, ..scenario.clone() }) {
+            panic!("{issue_id}: {violation}");
+        }
     }
 }
 
@@ -104,5 +123,5 @@ fn follower_that_lacks_a_file_replaces_a_starved_primary() {
 #[test]
 #[should_panic(expected = "TC1: P5 is violated")]
 fn vote_ends_after_15_s_although_the_only_live_follower_pauses() {
-    run_open_failure("TC1", 1_376_630);
+    run_open_failure("TC1", 1_454_725);
 }

@@ -102,26 +102,30 @@ fn accepts_a_loss_that_p6_does_not_cover() {
     }
 }
 
-/// The crashes follow the drift by each millisecond of a tick, so some precede the retraction of its digest entry.
+/// Counts the lost matches for each follower that crashes with a drifted primary. The crashes follow the drift by
+/// each millisecond of a tick, so some precede the retraction of its digest entry.
+pub fn count_losses_after_drift(copies: Copies) -> Vec<usize> {
+    let run_faults = |faults| {
+        let mut scenario = Scenario::new(0, 9, faults);
+        scenario.matches[0].copies = copies;
+        run_scenario(scenario).unwrap()
+    };
+    let hosts = run_faults(vec![plan_fault(SETTLED_TIME, Primary, Fault::Join, 0)]).member_hosts;
+    let count_losses = |follower_host: &usize| {
+        let is_lost = |delay: &u64| {
+            let crash = |host| plan_fault(SETTLED_TIME + delay, Host(host), Fault::Crash, 0);
+            let drift = plan_fault(SETTLED_TIME, Primary, Fault::Drift, 0);
+            run_faults(vec![drift, crash(hosts[0]), crash(*follower_host)]).is_lost
+        };
+        (0..45).filter(is_lost).count()
+    };
+    hosts[1..].iter().map(count_losses).collect()
+}
+
 #[test]
 fn crash_of_a_drifted_primary_loses_the_match_only_together_with_its_verifier() {
     for copies in [Copies::Three, Copies::Four] {
-        let run_faults = |faults| {
-            let mut scenario = Scenario::new(0, 9, faults);
-            scenario.matches[0].copies = copies;
-            run_scenario(scenario).unwrap()
-        };
-        let hosts =
-            run_faults(vec![plan_fault(SETTLED_TIME, Primary, Fault::Join, 0)]).member_hosts;
-        let count_losses = |follower_host: &usize| {
-            let is_lost = |delay: &u64| {
-                let crash = |host| plan_fault(SETTLED_TIME + delay, Host(host), Fault::Crash, 0);
-                let drift = plan_fault(SETTLED_TIME, Primary, Fault::Drift, 0);
-                run_faults(vec![drift, crash(hosts[0]), crash(*follower_host)]).is_lost
-            };
-            (0..45).filter(is_lost).count()
-        };
-        let mut loss_counts: Vec<_> = hosts[1..].iter().map(count_losses).collect();
+        let mut loss_counts = count_losses_after_drift(copies);
         println!("{loss_counts:?}");
         loss_counts.retain(|count| *count > 0);
         assert!(matches!(loss_counts[..], [1..=8]), "{copies:?}: {loss_counts:?}");

@@ -4,6 +4,7 @@ use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Host, Member, Primary, Spare};
 use understudy_sim::scenario::{Copies, FailureDomain, Fault, PlannedFault};
 
+use crate::isolated_hosts::plan_arbiter_partition;
 use crate::plans::{ISOLATION, SETTLED_TIME, plan_fault};
 use crate::variants::{
     assert_each, assert_failovers, assert_freeze, assert_reconfigurations, run_choices,
@@ -102,4 +103,29 @@ fn match_without_room_for_a_fourth_member_survives_a_pause_and_then_a_zone() {
         let outcomes = run_choices(&[Copies::Four], 12, &faults, |it| it.cluster.zone_count = 3);
         assert_each(&outcomes, |it| !it.is_lost);
     }
+}
+
+/// Each move alone keeps the members in two zones, so the rebalancers of both hosts may choose it at once.
+#[test]
+fn two_moves_for_balance_to_one_zone_do_not_concentrate_the_members() {
+    let start_late = |host| plan_fault(0, Host(host), Fault::Cordon, 1_000);
+    let mut faults = vec![start_late(2), start_late(5)];
+    faults.extend([(0, 2), (1, 5)].map(|(index, destination)| {
+        let time = SETTLED_TIME + 2_000 * index as u64;
+        plan_fault(time, Member(0), Fault::Rebalance { destination }, 10_000)
+    }));
+    let outcomes = run_choices(&[Copies::Two], 6, &faults, |it| it.cluster.zone_count = 3);
+    assert_each(&outcomes, |it| has_separate_members(it, 3) && it.member_hosts.contains(&2));
+}
+
+#[test]
+fn match_survives_a_crash_in_the_only_zone_that_reaches_the_arbiter() {
+    let mut faults = Vec::from([1, 3, 5].map(|host| plan_arbiter_partition(Host(host))));
+    // The hosts reconnect at different times, and members may still move then.
+    faults.extend([
+        plan_fault(38_000, Primary, Fault::Crash, 0),
+        plan_fault(55_000, Primary, Fault::Pause, 1),
+    ]);
+    let choices = [Copies::Two, Copies::Pages, Copies::Three, Copies::Four];
+    assert_freeze(&run_choices(&choices, 6, &faults, |it| it.cluster.zone_count = 2), 3_000);
 }

@@ -1,7 +1,7 @@
 //! When a copy counts as an independent execution. It agrees with its source whether or not that is damaged.
 
 use understudy_protocol::ids::{ReplicaId, Step};
-use understudy_protocol::replication::ScanPosition;
+use understudy_protocol::replication::{ProgramState, ScanPosition};
 
 use super::progress::{Condition, Progress};
 use super::{Authority, Primary};
@@ -32,12 +32,15 @@ impl Progress {
         }
     }
 
-    /// Returns where the scan ends after which this stalled voter can reveal no earlier damage.
+    /// Returns where the scan ends after which this stalled or leaving voter can reveal no earlier damage.
     fn find_replacement_scan_end(&self) -> Option<ScanPosition> {
         let position = self.comparison.verified_position.unwrap_or_default();
-        (self.condition == Condition::Stalled && self.has_independent_memory()).then_some(
-            ScanPosition { pass_count: position.pass_count.saturating_add(1), ..position },
-        )
+        let pass_end =
+            ScanPosition { pass_count: position.pass_count.saturating_add(1), ..position };
+        (self.condition == Condition::Stalled)
+            .then_some(pass_end)
+            .or(self.comparison.departure_position)
+            .filter(|_| self.has_independent_memory())
     }
 
     /// Returns the released step whose memory digest certifies this copy, or else step 0. As a lazy
@@ -95,20 +98,36 @@ impl Primary {
             && self.followers.iter().filter(|it| it.has_independent_memory()).count() >= 2
     }
 
-    /// Returns whether `replica` has a ballot in an open vote, or can still certify a copy.
+    /// Makes the learner `replica`, which asks to leave, wait for a whole pass of memory digests if no two
+    /// other witnesses could outvote this primary. A former member may have replaced it without such a pass.
+    pub(super) fn start_departure_comparison(&mut self, state: &ReplicaState, replica: ReplicaId) {
+        let others = self.followers.iter().filter(|it| it.get_id() != replica && it.is_witness());
+        let is_needed = state.settings.member_count > 2 && others.count() == 1;
+        let history = (state.process.as_ref().map(|process| &process.history))
+            .filter(|history| is_needed && history.program_state == ProgramState::Running);
+        if let Some(Progress { comparison, .. }) = self.find_follower_mut(replica) {
+            let position = comparison.departure_position;
+            comparison.departure_position = history.map(|it| position.unwrap_or(it.get_pass_end()));
+        }
+    }
+
+    /// Returns whether `replica` has a ballot in an open vote, or can still certify a copy or reveal damage.
     pub(super) fn is_memory_needed(&self, replica: ReplicaId) -> bool {
         let awaits_witness = |it: &Progress| {
             it.find_comparison_end().is_some()
                 && it.condition == Condition::Responsive
                 && !it.comparison.is_outvoted()
         };
-        self.find_follower(replica).is_some_and(Progress::has_independent_memory)
-            && (self.votes.is_memory_disputed()
+        let follower = self.find_follower(replica).filter(|it| it.has_independent_memory());
+        follower.is_some_and(|follower| {
+            self.votes.is_memory_disputed()
                 || self.votes.is_output_disputed()
-                || self.followers.iter().any(awaits_witness))
+                || self.followers.iter().any(awaits_witness)
+                || (follower.is_witness() && self.is_protected() && !self.is_expendable(follower))
+        })
     }
 
-    /// Returns whether no vote on the present memory can need the process of `follower`, which has stalled.
+    /// Returns whether no vote on the present memory can need the process of `follower`, which has stalled or leaves.
     pub(super) fn is_expendable(&self, follower: &Progress) -> bool {
         let end = follower.find_replacement_scan_end();
         end.is_none()

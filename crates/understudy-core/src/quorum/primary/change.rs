@@ -6,14 +6,16 @@ use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::replication::{Configuration, Departure, RecordState};
 use understudy_protocol::time::HostTime;
 
-use super::membership::{Candidate, Capability, Tenure, plan_members};
+use super::membership::{Candidate, Capability, Tenure, plan_members, retain_verifiers};
 use super::progress::{Condition, Progress};
 use super::{Authority, Primary};
 use crate::quorum::environment::{ArbiterOperation, Claim, End, Environment};
 use crate::quorum::log::LoggedDigest;
 use crate::quorum::members::MemberSet;
 use crate::quorum::state::ReplicaState;
-use crate::quorum::timers::{MAX_RETRY_DELAY, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME};
+use crate::quorum::timers::{
+    KEEPALIVE_INTERVAL, MAX_RETRY_DELAY, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME,
+};
 
 /// The one change in progress. `quorum.proposed` has its members, if they differ.
 #[derive(Debug)]
@@ -140,12 +142,12 @@ impl Primary {
             Some(Departure::Eviction) => Tenure::Expired,
             // One without a usable process is not repaired, and such repairs can delay every search.
             Some(Departure::Drain)
-                if self.copies.lacks_successor_host || follower.is_process_unusable() =>
+                if follower.lacks_successor_host || follower.is_process_unusable() =>
             {
                 Tenure::Expired
             }
             Some(Departure::Drain | Departure::Migration(None)) => Tenure::Replaceable(None),
-            Some(Departure::Migration(Some(name))) => {
+            Some(Departure::Migration(Some(name)) | Departure::Relocation(name)) => {
                 let target = (self.followers.iter())
                     .filter(|it| !self.quorum.current.contains(it.get_id()))
                     .find(|it| it.member.host.name == *name);
@@ -167,9 +169,26 @@ impl Primary {
         let mut candidates: SmallVec<[_; 8]> =
             self.followers.iter().map(|it| self.describe_candidate(now, it)).collect();
         candidates.sort_by_key(|it| state.configuration.find_member_index(it.replica));
-        plan_members(state.get_id(), &candidates, state.settings.member_count)
+        let (replica, member_count) = (state.get_id(), state.settings.member_count);
+        plan_members(replica, &candidates, member_count)
+            .or_else(|| plan_members(replica, retain_verifiers(&mut candidates), member_count))
+            .or_else(|| self.plan_members_for_overwrite(state))
             .filter(|members| !members.has_same_members(&self.quorum.current))
             .or_else(|| self.plan_exchange(state))
+    }
+
+    /// Returns the members that store the log, if no host is free and no copy may overwrite a follower before
+    /// the start entry is committed. They include no verifier, but can commit that entry.
+    fn plan_members_for_overwrite(&self, state: &ReplicaState) -> Option<MemberSet> {
+        let followers = || self.list_members().filter(|it| it.can_store_log());
+        let is_blocked = self.copies.lacks_host
+            && self.lacks_any_verifier()
+            && self.get_copy_request().is_none()
+            && !self.has_commit_quorum()
+            && followers().any(|it| it.needs_snapshot() && !self.may_overwrite(state, it));
+        is_blocked.then(|| {
+            [state.get_id()].into_iter().chain(followers().map(Progress::get_id)).collect()
+        })
     }
 
     /// Returns the present members in a new order, if one has named the host of a later one.
@@ -192,7 +211,10 @@ impl Primary {
     /// Returns the end that this primary records now.
     fn find_end(&self, now: HostTime, state: &ReplicaState) -> Option<End> {
         if self.is_unrecoverable() {
-            return Some(state.find_released_exit().map_or(End::Loss, End::Exit));
+            let loss = self.find_member_with_exit(state).is_none().then_some(End::Loss);
+            return (state.find_released_exit().map(End::Exit))
+                .or(loss)
+                .or_else(|| state.find_requested_end(now));
         }
         let process = state.process.as_ref().filter(|it| {
             it.get_executed_step() == state.log.get_end().step
@@ -274,8 +296,10 @@ impl Primary {
         }
         // A claim without an answer would make the match depend on two sets for the whole outage.
         let is_protected = self.is_protected();
-        let may_change = !is_protected
-            || (now >= self.next_change_at && environment.get_host_report().is_arbiter_answering);
+        let is_answering = environment.get_host_report().is_arbiter_answering
+            || state.arbiter.confirmed_at.is_some_and(|it| now - it < KEEPALIVE_INTERVAL)
+            || !state.is_stored();
+        let may_change = !is_protected || (now >= self.next_change_at && is_answering);
         let members = self.plan_change(now, state).filter(|_| may_change);
         if members != self.quorum.proposed {
             let required_offset = self.start_offset.max(state.get_released_offset());
@@ -298,7 +322,11 @@ impl Primary {
                     || (held_offset >= *required_offset
                         && followers().any(|it| it.check_digest(*digest) == Some(true)))
                 {
-                    self.start_claim(state, members);
+                    // The members may return before the arbiter, and a preparation can still be cancelled then.
+                    match is_answering {
+                        true => self.start_claim(state, members),
+                        false => state.arbiter.poll_record(),
+                    }
                 } else if is_protected && now - *started_at > MAX_RETRY_DELAY + 4 * round_trip {
                     // The proposed members delay every commit meanwhile.
                     self.cancel_preparation();

@@ -44,6 +44,8 @@ pub(super) struct Comparison {
     /// For a copy that was certified while all voters were absent: where its comparison with one would end.
     /// Until then it verifies, but its memory does not support that of the primary.
     pub waived_position: Option<ScanPosition>,
+    /// For a learner that asks to leave while it is needed for a majority: where the scan ends that it waits for.
+    pub departure_position: Option<ScanPosition>,
 }
 
 impl Comparison {

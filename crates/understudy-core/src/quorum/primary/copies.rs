@@ -1,7 +1,7 @@
 //! Learners, the snapshots that create or repair a follower, and their certification.
 
 use smallvec::SmallVec;
-use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::ids::{AgentId, ReplicaId};
 use understudy_protocol::records::Member;
 use understudy_protocol::replication::{Departure, EntryPosition};
 use understudy_protocol::time::HostTime;
@@ -51,10 +51,10 @@ pub(super) struct Copies {
     background_backoff: Backoff,
     /// Whether the latest search found no host for a learner.
     pub lacks_host: bool,
-    /// Whether that search was for the successor of a member that departs.
-    pub lacks_successor_host: bool,
     /// The latest learner that could not load a snapshot, or the latest member that its host has evicted.
     rejected_learner: Option<ReplicaId>,
+    /// The hosts of the latest urgent copies since one was delivered, the latest last. The oldest is forgotten.
+    attempted_agents: SmallVec<[AgentId; 4]>,
     /// Whether the driver has asked for the first follower of a new match.
     is_start_requested: bool,
 }
@@ -73,6 +73,14 @@ impl Copies {
             .is_some_and(|it| it.request.target.replica == replica && it.stage != Stage::Requested)
     }
 
+    fn record_attempt(&mut self, agent: Option<AgentId>, is_urgent: bool) {
+        self.attempted_agents.retain(|it| is_urgent && Some(*it) != agent);
+        self.attempted_agents.extend(agent.filter(|_| is_urgent));
+        if self.attempted_agents.len() > MAX_FOLLOWER_COUNT {
+            self.attempted_agents.remove(0);
+        }
+    }
+
     /// Notes that a follower was outvoted.
     pub fn delay_repair(&mut self, now: HostTime, divergence: Divergence) {
         let (min_delay, max_delay) = match divergence {
@@ -87,7 +95,7 @@ impl Copies {
 }
 
 impl Progress {
-    fn needs_snapshot(&self) -> bool {
+    pub(super) fn needs_snapshot(&self) -> bool {
         self.condition == Condition::Responsive
             && (self.is_process_unusable() || self.comparison.is_outvoted())
     }
@@ -140,6 +148,7 @@ impl Primary {
         let target = copy.request.target.clone();
         if let (Stage::Sending(offset), true) = (copy.stage, is_delivered) {
             copy.stage = Stage::Delivered(offset, now);
+            self.copies.attempted_agents.clear();
             self.insert_learner(now, &target);
         } else {
             (self.copies.current, self.copies.next_attempt_at) = (None, now + KEEPALIVE_INTERVAL);
@@ -247,7 +256,7 @@ impl Primary {
     /// Returns whether a snapshot may replace the process of `follower`. Until the start entry is
     /// committed, a later primary can adopt an entry that only the process of its verifier has reproduced.
     /// That does not matter if the snapshot has the same result.
-    fn may_overwrite(&self, state: &ReplicaState, follower: &Progress) -> bool {
+    pub(super) fn may_overwrite(&self, state: &ReplicaState, follower: &Progress) -> bool {
         let has_result = |position: EntryPosition| {
             let digest =
                 state.log.find_digest(position.offset).filter(|it| it.position == position);
@@ -263,6 +272,20 @@ impl Primary {
         follower.is_process_missing()
             || attested.is_some_and(|it| it.epoch == state.get_epoch() || has_result(it))
             || self.find_quorum_value(u64::MAX, Progress::get_matched_offset) >= self.start_offset
+    }
+
+    /// Returns whether the process of `replica` can continue from the output that players have seen, and that of
+    /// no other responsive member can. The match is lost if this primary fails while it is overwritten.
+    fn is_last_successor(&self, state: &ReplicaState, replica: ReplicaId) -> bool {
+        let binding = self.find_binding_digest(state);
+        let can_continue = |it: &Progress| {
+            it.check_digest(binding)
+                .unwrap_or_else(|| !it.is_process_unusable() && it.comparison.output.is_open())
+        };
+        self.list_members().any(|it| it.get_id() == replica && can_continue(it))
+            && !self.list_members().any(|it| {
+                it.get_id() != replica && it.condition == Condition::Responsive && can_continue(it)
+            })
     }
 
     /// Lists the followers that need no successor.
@@ -303,6 +326,21 @@ impl Primary {
             .find(|it| it.get_target_name().is_some_and(|name| !has_replica(name)))
     }
 
+    /// Returns a member that any learner may replace, and for which none exists yet. A drain comes first.
+    fn find_member_without_successor(
+        &self,
+        now: HostTime,
+        state: &ReplicaState,
+    ) -> Option<&Progress> {
+        let mut departing: SmallVec<[_; 4]> = (self.list_members())
+            .filter(|it| self.describe_candidate(now, it).tenure == Some(Tenure::Replaceable(None)))
+            .collect();
+        departing.sort_by_key(|it| !matches!(it.departure, Some((Departure::Drain, _))));
+        let learners = (self.list_staying_followers(now, state, false))
+            .filter(|it| !self.quorum.current.contains(it.get_id()));
+        departing.get(learners.count()).copied()
+    }
+
     fn needs_learner(&self, now: HostTime, state: &ReplicaState, is_urgent: bool) -> bool {
         self.count_vacancies(now, state, is_urgent) > 0
             || self.find_migrating_member(state, is_urgent).is_some()
@@ -335,17 +373,20 @@ impl Primary {
             })
         };
         let migrating = self.find_migrating_member(state, is_urgent);
-        let departing = self.list_members().find(|member| {
-            !is_urgent
-                && self.describe_candidate(now, member).tenure == Some(Tenure::Replaceable(None))
-        });
         let vacancy_count = self.count_vacancies(now, state, is_urgent);
+        let departing = self
+            .find_member_without_successor(now, state)
+            .filter(|_| !is_urgent && vacancy_count > 0);
         let learner = (migrating.and_then(|it| choose_learner(Some(it))))
-            .or_else(|| choose_learner(Some(departing.filter(|_| vacancy_count > 0)?)))
+            .or_else(|| choose_learner(Some(departing?)))
             .or_else(|| {
                 (vacancy_count > departing.iter().count()).then(|| choose_learner(None))?
             });
-        self.copies.lacks_successor_host = learner.is_none() && departing.is_some();
+        if let Some(member) =
+            departing.map(Progress::get_id).and_then(|it| self.find_follower_mut(it))
+        {
+            member.lacks_successor_host = learner.is_none();
+        }
         self.copies.lacks_host = learner.is_none();
         if learner.is_none() {
             self.copies.next_search_at =
@@ -417,7 +458,7 @@ impl Primary {
         environment: &mut impl Environment,
     ) {
         if self.copies.current.is_none() && self.is_settled(state) {
-            (self.copies.lacks_host, self.copies.lacks_successor_host) = (false, false);
+            self.copies.lacks_host = false;
             return;
         }
         self.drop_learners(now, state);
@@ -455,13 +496,17 @@ impl Primary {
         }
         // The first report of the new process makes it a verifier, which changes `is_urgent`.
         let is_urgent = self.lacks_any_verifier();
-        if let Some(copy) = &mut self.copies.current {
-            copy.request.is_urgent = is_urgent;
-        } else if now >= self.copies.next_attempt_at
+        if self.copies.current.is_none()
+            && now >= self.copies.next_attempt_at
             && self.may_copy(state)
             && (is_urgent || !self.votes.is_memory_disputed())
         {
             self.start_copy(now, state, environment, is_urgent);
+        }
+        let keeps_process = (self.copies.current.as_ref())
+            .is_some_and(|copy| self.is_last_successor(state, copy.request.target.replica));
+        if let Some(Copy { request, .. }) = &mut self.copies.current {
+            (request.is_urgent, request.keeps_process) = (is_urgent, keeps_process);
         }
     }
 
@@ -494,7 +539,10 @@ impl Primary {
                     || !it.comparison.is_outvoted()
                     || self.departure_scan.is_some_and(|scan| !scan.has_copied(it))
             })
-            .min_by_key(|it| (it.has_failed_copy, it.departure.is_some(), self.is_learner(it)));
+            .min_by_key(|it| {
+                let is_last = self.is_last_successor(state, it.get_id());
+                (it.has_failed_copy, it.departure.is_some(), self.is_learner(it), is_last)
+            });
         let describe_repair = |follower: &Progress| {
             (follower.member.clone(), Some(follower.execution.map(|it| it.snapshot_count)))
         };
@@ -517,8 +565,13 @@ impl Primary {
         let stalled = stalled.map(describe_repair);
         if should_search {
             let learner = self.search_learner(now, state, environment, is_urgent);
-            target = (learner.map(|it| (it, None))).or(target).or(stalled);
+            // The targets take turns, so that one whose transfers stall does not hide the others.
+            let targets = [learner.map(|it| (it, None)), target, stalled].into_iter().flatten();
+            let agents = &self.copies.attempted_agents;
+            target = targets
+                .min_by_key(|(member, _)| agents.iter().position(|it| *it == member.host.agent));
         }
+        self.copies.record_attempt(target.as_ref().map(|(member, _)| member.host.agent), is_urgent);
         if let Some(follower) = target.as_ref().and_then(|it| self.find_follower_mut(it.0.replica))
         {
             follower.copy_requested_at.get_or_insert(now);
@@ -528,6 +581,7 @@ impl Primary {
                 id: state.random.u64(..),
                 target,
                 is_in_place: snapshot_count.is_some(),
+                keeps_process: false,
                 is_urgent,
             },
             stage: Stage::Requested,

@@ -16,7 +16,7 @@ use crate::quorum::state::ReplicaState;
 use crate::quorum::timers::{
     COMPUTATION_TIMEOUT, LATE_STEP_TIMEOUT, QUORUM_TIMEOUT, Timer, VOTE_TIMEOUT,
 };
-use crate::quorum::vote::{Ballot, VoteResult, decide_vote};
+use crate::quorum::vote::{Ballot, VoteResult, decide_vote, is_plain_preemption};
 
 /// A program is taken to be nondeterministic after this many undecided votes. Its replicas would all differ,
 /// so no later vote waits for a silent one.
@@ -157,7 +157,11 @@ impl Primary {
 
     /// Returns whether the results of the followers could prevail over a result of this primary.
     fn can_lose_vote(&self, state: &ReplicaState) -> bool {
-        self.followers.iter().filter(|follower| follower.is_voter()).count() >= 2
+        // Two members have no majority, so neither waits for a learner to make one.
+        let may_count = |follower: &&Progress| {
+            state.settings.member_count > 2 || follower.condition != Condition::Silent
+        };
+        self.followers.iter().filter(may_count).filter(|follower| follower.is_voter()).count() >= 2
             || (state.process.as_ref())
                 .is_none_or(|process| process.history.program_state == ProgramState::Crashed)
     }
@@ -342,6 +346,7 @@ impl Primary {
         );
         let is_majority_unlikely =
             vote.is_dispute && self.counts.undecided_count >= NONDETERMINISM_VOTE_COUNT;
+        let is_majority_unlikely = is_majority_unlikely || is_plain_preemption(&ballots);
         for (ballot, follower) in ballots[1..].iter_mut().zip(&self.followers) {
             let is_silent = follower.execution.is_none()
                 || follower.unresponsive_since.is_some_and(|since| now - since >= VOTE_TIMEOUT);

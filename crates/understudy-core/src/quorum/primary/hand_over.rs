@@ -51,8 +51,7 @@ impl Primary {
 
     /// A program that has ended reads its memory no more, and an eviction cannot wait.
     fn update_departure_scan(&mut self, now: HostTime, state: &ReplicaState) {
-        let is_planned =
-            matches!(state.departure, Some(Departure::Migration(_) | Departure::Drain));
+        let is_planned = state.departure.as_ref().is_some_and(|it| *it != Departure::Eviction);
         let history = (state.process.as_ref().map(|process| &process.history))
             .filter(|history| is_planned && history.program_state == ProgramState::Running);
         self.departure_scan = history.map(|history| {
@@ -106,7 +105,9 @@ impl Primary {
         let binding = self.find_binding_digest(state);
         let is_capable = |member: &Progress| match self.authority {
             // No record of this primary has replaced those of the member.
-            _ if member.is_ahead_of_log() && !self.has_run_adopted_log(state) => {
+            _ if member.is_ahead_of_log()
+                && (!self.has_run_adopted_log(state) || self.blocked_since.is_some()) =>
+            {
                 member.check_succession(binding) == Some(true)
             }
             Authority::Established if member.comparison.output.is_open() => {
@@ -115,7 +116,7 @@ impl Primary {
             _ => member.check_succession(binding) == Some(true),
         };
         // The operator expects the follower that listings show as the backup, which is the first one.
-        let is_migrating = matches!(state.departure, Some(Departure::Migration(_)));
+        let is_migrating = state.departure.as_ref().is_some_and(Departure::is_migration);
         self.list_members()
             .filter(|it| is_capable(it) && predicate(it) && it.blocked_since.is_none())
             .filter(|it| it.condition != Condition::Gone && it.is_answering())
@@ -149,6 +150,14 @@ impl Primary {
                     || member.stream == Stream::NeedsSnapshot
                     || member.check_succession(self.last_digest) == Some(false))
         })
+    }
+
+    /// Returns a member that can record a released exit of which this primary does not know.
+    pub(super) fn find_member_with_exit(&self, state: &ReplicaState) -> Option<ReplicaId> {
+        (self.list_members().filter(|_| state.find_released_exit().is_none()))
+            .filter(|member| member.condition != Condition::Gone)
+            .find(|member| member.execution.is_some_and(|it| it.has_released_exit))
+            .map(Progress::get_id)
     }
 
     /// Returns whether `member` is the primary that has handed over to this one after a vote, while a
@@ -288,7 +297,8 @@ impl Primary {
         };
         let successor = next_member
             .or_else(|| self.choose_successor(state, is_suitable))
-            .or_else(find_silent_member);
+            .or_else(find_silent_member)
+            .or_else(|| self.find_member_with_exit(state).filter(|_| self.is_unrecoverable()));
         successor.map(|successor| (successor, cause))
     }
 }

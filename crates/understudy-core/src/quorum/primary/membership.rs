@@ -78,6 +78,17 @@ pub(super) fn plan_members(
         .then(|| collect_members(&followers))
 }
 
+/// Returns `candidates` after making each expired verifier wait for a replacement. Without any verifier there is
+/// no plan, so the dead members would stay too.
+pub(super) fn retain_verifiers(candidates: &mut [Candidate]) -> &[Candidate] {
+    for candidate in candidates.iter_mut().filter(|it| it.capability == Capability::Verification) {
+        if candidate.tenure == Some(Tenure::Expired) {
+            candidate.tenure = Some(Tenure::Replaceable(None));
+        }
+    }
+    candidates
+}
+
 #[cfg(test)]
 mod tests {
     use super::Capability::*;

@@ -327,10 +327,12 @@ impl Primary {
         }
         if let Body::Depart(departure) = body
             && !self.quorum.is_possible_member(sender)
-            && (**departure == Departure::Eviction || !self.is_memory_needed(sender))
         {
-            self.followers.retain(|follower| follower.get_id() != sender);
-            return Some(Body::Dismissed { sequence: 0 });
+            self.start_departure_comparison(state, sender);
+            if **departure == Departure::Eviction || !self.is_memory_needed(sender) {
+                self.followers.retain(|follower| follower.get_id() != sender);
+                return Some(Body::Dismissed { sequence: 0 });
+            }
         }
         let resumed_at = self.resumed_at;
         let Some(follower) = self.find_follower_mut(sender) else {
@@ -386,6 +388,8 @@ impl Primary {
                 state.settings.get_silence_timeout(),
             );
             follower.departure.take_if(|(_, received_at)| now - *received_at > 2 * SILENCE_TIMEOUT);
+            follower.lacks_successor_host &=
+                matches!(follower.departure, Some((Departure::Drain, _)));
         }
         // Each follower is needed, and a keepalive would confirm its failure only later.
         let is_suspected =

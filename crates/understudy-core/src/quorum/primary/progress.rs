@@ -87,6 +87,8 @@ pub(super) struct Progress {
     pub named_digest: Option<LoggedDigest>,
     /// Its request to leave, and when that last arrived.
     pub departure: Option<(Departure, HostTime)>,
+    /// Whether no host was found for its successor, since it has asked to leave.
+    pub lacks_successor_host: bool,
     pub has_failed_copy: bool,
     /// The earliest request for a snapshot that it has not reported yet.
     pub copy_requested_at: Option<HostTime>,
@@ -149,6 +151,7 @@ impl Progress {
             comparison: Comparison::default(),
             named_digest: None,
             departure: None,
+            lacks_successor_host: false,
             has_failed_copy: false,
             copy_requested_at: None,
             copied_at: None,

@@ -41,7 +41,7 @@ struct Request {
     /// The revision of the record for which `plan` was made.
     planned_revision: Revision,
     /// Whether the host that `plan` names has come to precede this replica in the record, and this replica is
-    /// neither the primary nor the backup.
+    /// neither the primary nor the backup. A relocation is also complete once another move has made it obsolete.
     is_complete: bool,
 }
 
@@ -137,8 +137,8 @@ impl Replica {
         }
     }
 
-    /// Returns whether the requested migration has given this replica a later index in the record, which
-    /// completes it like a removal.
+    /// Returns whether the requested migration has given this replica a later index in the record, or is
+    /// obsolete. Either completes it like a removal.
     pub fn has_exchanged_index(&self) -> bool {
         self.transfers.departures.requested.as_ref().is_some_and(|request| request.is_complete)
     }
@@ -151,8 +151,17 @@ impl Replica {
         let target =
             configuration.members.iter().enumerate().find(|it| Some(&*it.1.host.name) == name);
         let has_passed = target.zip(index).is_some_and(|(target, index)| target.0 < index);
+        let is_obsolete = match (&request.departure, index, target) {
+            (Departure::Relocation(name), Some(index), None)
+                if request.planned_revision != configuration.revision =>
+            {
+                let host = context.environment.find_host(name);
+                host.is_some_and(|host| self.is_more_crowded(index, &host))
+            }
+            _ => false,
+        };
         // The target may have had to take over instead of becoming the backup. This member then needs another one.
-        let is_complete = request.is_complete || (has_passed && index != Some(1));
+        let is_complete = request.is_complete || (has_passed && index != Some(1)) || is_obsolete;
         let can_choose_target = request.departure == Departure::Migration(None)
             || request.plan.as_ref() != Some(&request.departure)
             || has_passed;
@@ -169,6 +178,14 @@ impl Replica {
             (request.is_complete, request.planned_revision) = (is_complete, revision);
             request.plan = plan.or(request.plan.take());
         }
+    }
+
+    /// Returns whether the members would be separated less well if the one with `index` moved to `host`.
+    fn is_more_crowded(&self, index: usize, host: &HostIdentity) -> bool {
+        let hosts: Vec<_> = self.list_members().iter().map(|member| &member.host).collect();
+        let other_hosts = &list_other_hosts(&hosts, index);
+        !Replacement::new(Rank::from_index(index), hosts[index], other_hosts)
+            .allows_host(host, other_hosts)
     }
 
     /// Returns how the member with `index` leaves if no host is named: for a copy that is no more crowded, or
@@ -200,7 +217,7 @@ impl Replica {
         let target = (spare_hosts.iter().filter(|host| can_stay(environment, host)))
             .min_by_key(|host| environment.is_isolated(host.agent, self.descriptor.arbiter_shard));
         match target {
-            Some(host) => Departure::Migration(Some(host.name.clone())),
+            Some(host) => Departure::Relocation(host.name.clone()),
             None => Departure::Drain,
         }
     }
@@ -234,7 +251,13 @@ impl Replica {
             if self.get_role() != Role::Learner {
                 self.transfers.departures.learner_rank = Some(self.get_rank().max(Rank::Spare));
             }
-            if self.transfers.departures.planned_move.is_none() && self.node.are_members_stable() {
+            if self.transfers.departures.planned_move.is_none()
+                && self.get_epoch() > Epoch(0)
+                && self.node.are_members_stable()
+            {
+                let members = &self.node.get_configuration().members;
+                (self.transfers.hosts.exempt_host)
+                    .take_if(|name| members.iter().all(|member| member.host.name != *name));
                 self.transfers.departures.planned_move = self.plan_move(context);
             }
         }
@@ -277,7 +300,7 @@ impl Replica {
             };
             let host = (staged_host.cloned())
                 .or_else(|| chooser.choose_host(context.now, context.environment, &search))?;
-            Some((index, Departure::Migration(Some(host.name))))
+            Some((index, Departure::Relocation(host.name)))
         });
         let (index, departure) = migration.or_else(|| {
             let surplus = followers.iter().find(|(_, it)| it.should_remove_copy())?;

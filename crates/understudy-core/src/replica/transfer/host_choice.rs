@@ -31,6 +31,9 @@ const MAX_FAILURE_COUNT: usize = 64;
 const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 
+/// With fewer members that reach the arbiter, one crash freezes the match. That outranks the separation of zones.
+const MIN_CLAIMANT_COUNT: usize = 2;
+
 #[derive(Debug)]
 struct FailedCopy {
     agent: AgentId,
@@ -75,10 +78,11 @@ impl HostChooser {
         Self { exempt_host: first_follower_host.clone(), first_follower_host, ..Self::default() }
     }
 
-    /// Forgets the failures of an earlier epoch, which its successor may have caused.
+    /// Forgets the failures of an earlier epoch, which its successor may have caused, and its exempt host.
     pub fn enter_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.failures.clear();
+            self.exempt_host.take_if(|_| epoch > Epoch(1));
         }
     }
 
@@ -212,8 +216,16 @@ impl Transfers {
         let [staying_hosts, excluded_hosts] = &[request.staying, request.excluded]
             .map(|members| members.iter().map(|member| &member.host).collect::<Vec<_>>());
         let rank = Rank::from_index(request.member_index);
-        let replacement =
-            request.replaced.map(|(member, _)| Replacement::new(rank, &member.host, staying_hosts));
+        let can_claim =
+            |host: &HostIdentity| !environment.is_isolated(host.agent, descriptor.arbiter_shard);
+        let replacement = request.replaced.map(|(member, _)| {
+            let replacement = Replacement::new(rank, &member.host, staying_hosts);
+            let claimant_count = staying_hosts.iter().filter(|host| can_claim(host)).count();
+            match can_claim(&member.host) || claimant_count >= MIN_CLAIMANT_COUNT {
+                true => replacement,
+                false => replacement.ignore_zones(),
+            }
+        });
         let purpose = match (request.replaced.map(|(_, departure)| departure), replacement, rank) {
             _ if !has_started => Purpose::FirstBackup,
             _ if request.is_urgent => Purpose::Backup,
@@ -230,6 +242,9 @@ impl Transfers {
                     && self.hosts.is_available(now, environment, host, purpose, RETRY_DELAY)
             })?;
             if replacement.is_some_and(|it| !it.allows_host(&host, staying_hosts)) {
+                if matches!(request.replaced, Some((_, Departure::Relocation(_)))) {
+                    return None;
+                }
                 self.hosts.exempt_host = Some(host.name.clone());
             }
             host
