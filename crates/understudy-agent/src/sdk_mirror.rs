@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use understudy_arbiter::Versioned;
 use understudy_core::replica::{Replica, ReplicaEvent};
-use understudy_matchmaking::{Lifecycle, StoreError};
+use understudy_matchmaking::{Lifecycle, MatchStore, StoreError};
 use understudy_operator::api::{Counter, Phase, ValueList};
 use understudy_protocol::agones::{Attributes, GameServerState, SdkReport, SdkUpdate};
 use understudy_protocol::records::MatchDescriptor;
@@ -54,6 +54,19 @@ impl SdkMirror {
     }
 }
 
+/// Merges `report` into the lifecycle of its match, and returns the stored one.
+pub(crate) async fn store_report(
+    store: &MatchStore,
+    descriptor: &MatchDescriptor,
+    report: &SdkReport,
+) -> Result<Versioned<Lifecycle>, StoreError> {
+    let merge = |lifecycle: &mut Lifecycle| {
+        merge_report(lifecycle, report, &descriptor.labels);
+        Ok(())
+    };
+    store.update_lifecycle(&descriptor.name, descriptor.id, merge).await
+}
+
 async fn mirror_reports(
     return_path: ReturnPath,
     descriptor: MatchDescriptor,
@@ -64,12 +77,8 @@ async fn mirror_reports(
     loop {
         let is_final = reports.has_changed().is_err();
         let report = reports.borrow().clone();
-        let merge = |lifecycle: &mut Lifecycle| {
-            merge_report(lifecycle, &report, &descriptor.labels);
-            Ok::<_, StoreError>(())
-        };
         let Versioned { value: lifecycle, revision } =
-            match store.update_lifecycle(name, id, merge).await {
+            match store_report(store, &descriptor, &report).await {
                 Ok(stored) => stored,
                 Err(error) => {
                     failure_count += 1;

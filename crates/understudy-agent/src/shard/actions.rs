@@ -46,13 +46,23 @@ impl Slot {
                 });
                 let known = KnownRecord::from(&*self.replica);
                 let claim_host = host.clone();
+                let final_report =
+                    record.end.as_ref().and(self.replica.get_committed_sdk_report()).cloned();
                 let claim = async move {
                     match condition {
                         Some(condition) => {
                             claim_host.create_match_record(&known, condition, &record).await
                         }
                         None => {
-                            claim_host.swap_match_record(&known, expected, &record, is_urgent).await
+                            claim_host
+                                .swap_match_record(
+                                    &known,
+                                    expected,
+                                    &record,
+                                    final_report,
+                                    is_urgent,
+                                )
+                                .await
                         }
                     }
                 };

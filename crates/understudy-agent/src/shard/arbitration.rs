@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use understudy_arbiter::{ArbiterError, CreationCondition, RecordEvidence, Versioned};
 use understudy_core::replica::{ArbiterReply, Replica, ReplicaEvent};
+use understudy_matchmaking::StoreError;
+use understudy_protocol::agones::SdkReport;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{MatchDescriptor, MatchRecord};
 
 use crate::host::Host;
+use crate::sdk_mirror::store_report;
 
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -57,15 +60,23 @@ impl Host {
     }
 
     /// Stores `record` if the stored record of its match has the revision `expected`. A claim that
-    /// `is_urgent` waits for no other.
+    /// `is_urgent` waits for no other. `final_report` is stored first.
     pub(super) async fn swap_match_record(
         &self,
         known: &KnownRecord,
         expected: Revision,
         record: &MatchRecord,
+        final_report: Option<SdkReport>,
         is_urgent: bool,
     ) -> ReplicaEvent {
         let MatchDescriptor { id, name, .. } = &record.descriptor;
+        // Whoever reads the end finds the final attributes, and no member stores them after it.
+        if let Some(report) = final_report
+            && let Err(StoreError::Arbiter(error @ ArbiterError::Unavailable(_))) =
+                store_report(&self.store, &record.descriptor, &report).await
+        {
+            return self.convert_result(known, Err(error)).await;
+        }
         if record.end.is_some() {
             // Whoever reads the end finds all output on this disk, unless the disk is stuck.
             let _ =

@@ -80,9 +80,14 @@ impl Replica {
     /// Returns the latest committed report, if the driver must store it: this is the active primary, or has
     /// recorded the end. The driver answers with `ReplicaEvent::SdkUpdate`.
     pub fn get_sdk_report(&self) -> Option<&SdkReport> {
-        self.execution.metadata.sdk_reports.committed.as_deref().filter(|_| {
+        self.get_committed_sdk_report().filter(|_| {
             self.active_epoch.is_some() && !self.is_starting() || self.has_recorded_end()
         })
+    }
+
+    /// Returns the latest committed report. The driver of any member stores it before an end.
+    pub fn get_committed_sdk_report(&self) -> Option<&SdkReport> {
+        self.execution.metadata.sdk_reports.committed.as_deref()
     }
 }
 

@@ -5,12 +5,14 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, kill_process};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use understudy_guests::build::{AgonesClient, build_agones_client};
+use understudy_protocol::records::{MatchRecord, StoredRecord};
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 use crate::pools::wait_for_pool;
@@ -208,4 +210,49 @@ fn check_allocates_a_ready_server_and_fails_one_that_never_is() {
     ] {
         expect_failure(&mut create_check(&format!("--agones {options} true")), expected_text);
     }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Lifecycle {
+    #[serde(default)]
+    annotations: Value,
+}
+
+impl StoredRecord for Lifecycle {
+    const KEY_PREFIX: &'static str = "lifecycles/";
+}
+
+#[tokio::test]
+async fn the_final_annotations_are_stored_before_the_end() {
+    const SCRIPT: &str = r#"
+import http.client, json, signal, socket
+def call_sdk(method, path, body):
+    connection = http.client.HTTPConnection("127.0.0.1", 9358)
+    connection.request(method, path, json.dumps(body))
+    assert connection.getresponse().status == 200
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("", 7000))
+call_sdk("POST", "/ready", {})
+signal.sigwait([signal.SIGUSR1])
+call_sdk("PUT", "/metadata/annotation", {"key": "score", "value": "final"})
+"#;
+    let cluster = TestCluster::start_cluster("--hosts 3 --gateways 0");
+    let arbiter = cluster.connect_arbiter().await;
+    let mut start =
+        cluster.create_command("match start --name one --agones --udp 7000 -- /usr/bin/python3 -c");
+    expect_success(start.arg(SCRIPT));
+    wait_until(|| cluster.get_match("one")["phase"] == "ready", TIMEOUT);
+    cluster.run_command(&format!("match signal one {}", Signal::USR1.as_raw()));
+    let deadline = Instant::now() + TIMEOUT;
+    let record = loop {
+        let record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
+        assert!(Instant::now() < deadline, "{record:?}");
+        if record.value.end.is_some() {
+            break record;
+        }
+    };
+    let lifecycle = arbiter.get_record::<Lifecycle>("one").await.unwrap().unwrap();
+    assert_eq!(lifecycle.value.annotations["agones.dev/sdk-score"], "final", "{record:?}");
+    assert!(lifecycle.revision < record.revision, "{lifecycle:?}, {record:?}");
 }
