@@ -318,8 +318,8 @@ fn a_corrupt_snapshot_is_rejected_or_harmless() {
     let state = world.backup.sessions.encode_state();
     let sessions = &mut world.backup.sessions;
     let mut future_state = state.clone();
-    future_state[0] = 6;
-    let error = SessionError::UnsupportedVersion { expected: 5, actual: 6 };
+    future_state[0] = 7;
+    let error = SessionError::UnsupportedVersion { expected: 6, actual: 7 };
     assert_eq!(sessions.restore_state(&future_state, Step(1)), Err(error));
     for length in 0..state.len() {
         assert!(sessions.restore_state(&state[..length], Step(1)).is_err());
