@@ -1,7 +1,7 @@
 // A UDP server of 30 Hz with a worker thread, which looks for a job every 10 ms. Any datagram makes its sender the
 // player, and "job" starts a job of ROUNDS rounds. Each tick sends the number of finished jobs and the latest result.
 //
-//   background_job sort|sum|copy|read|random|map ROUNDS PORT
+//   background_job sort|sum|copy|scan|flags|table|read|random|map ROUNDS PORT
 #include "check.h"
 
 #include <netinet/in.h>
@@ -73,7 +73,28 @@ static long run_syscall_job(void) {
     return round_count;
 }
 
+// Spends its time in instructions that have no branch: long scans, or `popf`, which is single-stepped.
+static long run_instruction_job(bool is_scanning) {
+    for (long round = 0; round < round_count; round++) {
+        void *position = values;
+        size_t count = sizeof values;
+        if (is_scanning) __asm__ volatile("repe scasb" : "+D"(position), "+c"(count) : "a"(0) : "cc");
+        else __asm__ volatile("sub $128, %rsp; pushf; popf; add $128, %rsp");
+    }
+    return round_count;
+}
+
+// Spends its time in page faults: it writes one byte to each of ROUNDS new pages.
+static long run_table_job(void) {
+    volatile char *pages = map_pages(round_count, PROT_READ | PROT_WRITE);
+    for (long index = 0; index < round_count; index++) pages[index * PAGE_BYTES] = 1;
+    return round_count;
+}
+
 static long run_job(void) {
+    if (strcmp(job_kind, "table") == 0) return run_table_job();
+    bool is_scanning = strcmp(job_kind, "scan") == 0;
+    if (is_scanning || strcmp(job_kind, "flags") == 0) return run_instruction_job(is_scanning);
     bool is_sorting = strcmp(job_kind, "sort") == 0;
     if (is_sorting || strcmp(job_kind, "sum") == 0) return run_compute_job(is_sorting);
     return strcmp(job_kind, "copy") == 0 ? run_copy_job() : run_syscall_job();

@@ -11,6 +11,8 @@ static int64_t measure_work(clockid_t clock, long count) {
 }
 
 int main(void) {
+    // A single measurement is valid too. Each of these takes several milliseconds.
+    for (int index = 0; index < 6; index++) CHECK(measure_work(CLOCK_MONOTONIC, 1 << 25) > MILLISECOND);
     clockid_t clocks[] = {CLOCK_MONOTONIC, CLOCK_REALTIME, CLOCK_PROCESS_CPUTIME_ID};
     for (size_t index = 0; index < COUNT_ELEMENTS(clocks); index++) {
         for (long count = 1 << 16; measure_work(clocks[index], count) < 10 * MILLISECOND; count *= 2)

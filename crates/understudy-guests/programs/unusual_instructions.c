@@ -97,6 +97,51 @@ static void check_short_repetitions(void) {
     }
 }
 
+// Checks the rest of the count and the zero flag after a scan of `count` elements, and the bytes that it has passed.
+#define CHECK_SCAN(instruction, count, expected_count, expected_is_equal, expected_bytes)                        \
+    do {                                                                                                         \
+        uint8_t *source = first, *target = second;                                                               \
+        size_t remaining_count = count, value = 0;                                                               \
+        bool is_equal;                                                                                           \
+        __asm__ volatile("cmp %%eax, %%eax; " instruction                                                        \
+                         : "+S"(source), "+D"(target), "+c"(remaining_count), "+a"(value), "=@ccz"(is_equal)     \
+                         :                                                                                       \
+                         : "memory");                                                                            \
+        CHECK(remaining_count == (size_t)(expected_count) && is_equal == expected_is_equal);                     \
+        CHECK((source - first) + (target - second) == expected_bytes);                                           \
+    } while (0)
+
+static void check_scans(void) {
+    enum { LENGTH = 1 << 20 };
+    uint8_t *first = (uint8_t *)map_pages(4 * LENGTH / PAGE_BYTES, PROT_READ | PROT_WRITE), *second = first + 2 * LENGTH;
+    memset(first, 1, 3 * LENGTH);
+    CHECK_SCAN("repne scasb", -1, -LENGTH - 2, true, LENGTH + 1);
+    CHECK_SCAN("repne scasw", 9, 0, false, 18);
+    CHECK_SCAN("repne scasb", 0, 0, true, 0);
+    CHECK_SCAN("repe scasl", 9, 8, false, 4);
+    CHECK_SCAN("repe cmpsq", LENGTH, LENGTH - LENGTH / 8 - 1, false, 2 * (LENGTH + 8));
+    CHECK_SCAN("repe cmpsb", LENGTH, 0, true, 2 * LENGTH);
+    CHECK_SCAN("std; repne cmpsb; cld", 9, 8, true, -2);
+    CHECK_SCAN("rep lodsw", LENGTH, 0, true, 2 * LENGTH);
+    CHECK(munmap(first, 4 * LENGTH) == 0);
+    CHECK_FAULT("", "rep lodsb");
+}
+
+// More separate pages of writable code than the translator protects.
+static void check_scattered_code(void) {
+    enum { FUNCTION_COUNT = 2100 };
+    uint8_t *pages = (uint8_t *)map_pages(2 * FUNCTION_COUNT, RWX);
+    for (int round = 0; round < 4; round++) {
+        for (int index = 0; index < FUNCTION_COUNT; index++) {
+            uint8_t *code = pages + 2 * index * PAGE_BYTES;
+            if (round == 0) memcpy(code, RETURN_CONSTANT, sizeof RETURN_CONSTANT);
+            if (round % 2 == 0) code[1] = index + round;
+            CHECK(call_code(code) == (uint8_t)(index + round / 2 * 2));
+        }
+    }
+    CHECK(munmap(pages, 2 * FUNCTION_COUNT * PAGE_BYTES) == 0);
+}
+
 static void check_branches(void) {
     uint64_t count, below_stack;
     __asm__ volatile("xor %%eax, %%eax; mov $3000000, %%ecx; 1: inc %%rax; loop 1b; jrcxz 2f; ud2; 2:"
@@ -243,6 +288,8 @@ int main(void) {
     check_faults();
     check_noncanonical_signal_return();
     check_short_repetitions();
+    check_scans();
+    check_scattered_code();
     check_branches();
     check_calls();
     check_coroutines();

@@ -114,6 +114,7 @@ impl<'a> Executor<'a> {
         let mut wants_memory_digest = false;
         if self.task.exit_status.is_none() {
             self.profiler.begin_step();
+            self.translator.counts_slow_instructions = !self.has_legacy_slices();
             self.task.threads.running_origin = None;
             self.evaluate_sample(&record.header);
             if std::mem::take(&mut self.task.start_up.is_sample_requested)

@@ -15,6 +15,7 @@ mod loader;
 mod lock_handoff;
 mod mapping;
 mod memory;
+mod native_trials;
 mod process;
 mod processes;
 mod run;

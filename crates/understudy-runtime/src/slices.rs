@@ -11,13 +11,14 @@ use understudy_protocol::time::GuestTime;
 
 use crate::clock::{ClockKind, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
+use crate::native_trials::NativeTrial;
 use crate::run::Stop;
 use crate::spin::{PollingStates, ProbeBackoff};
 use crate::threads::Preemption;
 use crate::tick_threads::{TickHistory, WakeOrigin};
 
 /// The CPU time for which the primary calibrates the count of each thread.
-const SLICE_NANOSECONDS: u64 = 2_000_000;
+pub const SLICE_NANOSECONDS: u64 = 2_000_000;
 /// The bounds of that count, and its first value. A branch of ordinary code stands for 1 to 30 ns.
 const MIN_BRANCH_COUNT: u32 = 1 << 14;
 const MAX_BRANCH_COUNT: u32 = 1 << 19;
@@ -47,7 +48,7 @@ const MIN_SHORT_PERIOD_NANOSECONDS: u64 = 10 * NANOSECONDS_PER_SECOND;
 /// Each time that a native thread is translated again, that period grows fourfold, up to this many times.
 const MAX_BACKOFF_COUNT: u32 = 4;
 
-/// The CPU time of a native run after which its thread is translated again.
+/// The CPU time of a native run after which its thread is translated again, unless its usual ticks take half as long.
 const LONG_RUN_NANOSECONDS: u64 = 50_000_000;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,6 +57,7 @@ pub struct ThreadSlices {
     has_short_runs: bool,
     pub tick_history: TickHistory,
     pub wake_origin: Option<WakeOrigin>,
+    pub trial: NativeTrial,
     /// The consecutive short runs, and the end of the first.
     short_run_count: u32,
     first_short_run_time: GuestTime,
@@ -65,6 +67,8 @@ pub struct ThreadSlices {
     /// The rest of the current part of the slice, if one has begun, and the count of its later parts.
     pub remaining_count: Option<u64>,
     deferred_count: u32,
+    /// The count of the whole slice.
+    granted_count: u32,
     /// Whether the end of the slice has been probed for a spin. A probe that meets a syscall lets the thread run on.
     has_probed: bool,
     pub probe_backoff: ProbeBackoff,
@@ -81,12 +85,14 @@ impl ThreadSlices {
             has_short_runs,
             tick_history: TickHistory::default(),
             wake_origin: None,
+            trial: NativeTrial::default(),
             short_run_count: 0,
             first_short_run_time: GuestTime(0),
             backoff_count: 0,
             branch_count: INITIAL_BRANCH_COUNT,
             remaining_count: None,
             deferred_count: 0,
+            granted_count: 0,
             has_probed: false,
             probe_backoff: ProbeBackoff::default(),
             polling_states: PollingStates::default(),
@@ -100,23 +106,51 @@ impl ThreadSlices {
         (self.has_short_runs, self.short_run_count) = (false, 0);
     }
 
-    /// Records that the thread has kept others waiting.
+    /// Records that the thread has spun, or has run natively for long.
     pub fn record_long_run(&mut self) {
         self.backoff_count =
             (self.backoff_count + u32::from(self.has_short_runs)).min(MAX_BACKOFF_COUNT);
+        self.trial.restart_observation();
         self.restart_translation();
+    }
+
+    /// Records that a slice of the thread has kept others waiting.
+    pub fn record_delaying_slice(&mut self) {
+        if !self.has_short_runs {
+            self.restart_translation();
+        } else if !self.trial.is_usual_tick() {
+            self.record_long_run();
+        }
+    }
+
+    /// Records that the thread takes part in a tick at `now`, which `is_sample` for its trial or not.
+    pub fn record_tick(&mut self, now: GuestTime, is_sample: bool) {
+        if self.has_short_runs || !is_sample {
+            self.trial.skip_tick();
+        } else {
+            self.has_short_runs = self.trial.record_tick(now, 2 * self.backoff_count);
+        }
+    }
+
+    /// Returns the part of its slice that the thread has used, in nominal nanoseconds.
+    pub fn get_used_nanoseconds(&self) -> u64 {
+        let Some(count) = self.remaining_count else { return 0 };
+        let used_count =
+            u64::from(self.granted_count).saturating_sub(count + u64::from(self.deferred_count));
+        used_count * SLICE_NANOSECONDS / u64::from(self.branch_count)
     }
 
     /// Translates the thread for the longest period, after a preemption that no other replica reproduces.
     pub fn record_timer_preemption(&mut self) {
         self.backoff_count = MAX_BACKOFF_COUNT;
+        self.trial.record_timer_preemption();
         self.restart_translation();
     }
 
     /// Records that the thread blocks at `now`.
     pub fn record_block(&mut self, now: GuestTime) {
         (self.remaining_count, self.polling_states) = Default::default();
-        if self.has_short_runs {
+        if self.has_short_runs || self.trial.is_running() {
             return;
         }
         if self.short_run_count == 0 {
@@ -193,14 +227,17 @@ impl Executor<'_> {
         if self.has_legacy_slices() {
             return slices.has_short_runs;
         }
-        // A scheduler that preempts its tasks with this signal, as that of Go, runs any of them on the tick thread.
-        let runs_only_ticks = || {
-            threads.ticks.is_tick_thread(&slices.tick_history)
-                && !self.task.process.signals.get_action(libc::SIGURG).has_handler()
-        };
+        let runs_only_ticks =
+            || threads.ticks.is_tick_thread(&slices.tick_history) && self.allows_native_ticks();
         slices.has_short_runs
             && !self.task.is_recorded
             && (!self.has_competing_thread() || runs_only_ticks())
+    }
+
+    /// Returns whether the tick threads of the selected process can become native.
+    pub fn allows_native_ticks(&self) -> bool {
+        // A scheduler that preempts its tasks with this signal, as that of Go, runs any of them on the tick thread.
+        !self.task.is_recorded && !self.task.process.signals.get_action(libc::SIGURG).has_handler()
     }
 
     /// Counts the syscall `number`, which has returned `result`, against the slice of the current thread. The count
@@ -231,7 +268,8 @@ impl Executor<'_> {
             let nanoseconds = distance.clamp(MIN_SLICE_NANOSECONDS, SLICE_NANOSECONDS);
             count = (u64::from(count) * nanoseconds / SLICE_NANOSECONDS) as u32;
         }
-        (thread.slices.deferred_count, thread.slices.has_probed) = (count, false);
+        let slices = &mut thread.slices;
+        (slices.granted_count, slices.deferred_count, slices.has_probed) = (count, count, false);
         self.continue_slice();
         self.profiler.begin_slice(is_continued.then_some(count));
     }
@@ -284,8 +322,9 @@ impl Executor<'_> {
         let is_lone_tick = is_tick_thread && threads.iterate_runnable_threads().nth(1).is_none();
         let thread = threads.get_current_mut();
         let (slices, id) = (&mut thread.slices, thread.id);
+        slices.trial.record_slice();
         if !is_lone_tick || slices.has_short_runs {
-            slices.record_long_run();
+            slices.record_delaying_slice();
         }
         self.slice_update.branch_count = (self.profiler.end_slice())
             .and_then(|(count, time)| calibrate_count(slices.branch_count, count.into(), time))
@@ -365,8 +404,11 @@ impl Executor<'_> {
         if nanoseconds >= LONG_RUN_NANOSECONDS && self.has_time_slices() && !self.is_thread_alone()
         {
             let thread = self.task.threads.find_thread(id);
+            let is_unusual = |slices: &ThreadSlices| {
+                slices.has_short_runs && nanoseconds >= 2 * slices.trial.get_allowed_nanoseconds()
+            };
             self.slice_update.long_running_thread =
-                thread.is_some_and(|thread| thread.slices.has_short_runs).then_some(id);
+                thread.is_some_and(|thread| is_unusual(&thread.slices)).then_some(id);
         }
         self.slice_update
     }

@@ -7,6 +7,7 @@
 pub mod legacy;
 mod polling;
 mod slice_probes;
+mod write_watch;
 
 use std::ops::RangeInclusive;
 
@@ -19,8 +20,9 @@ use self::legacy::locks;
 use self::polling::ChangedBytes;
 pub use self::polling::PollingStates;
 pub use self::slice_probes::ProbeBackoff;
-use crate::cpu::{Context, Exit, Fault, Registers, skip_iterations, step_guest};
-use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
+use self::write_watch::WriteWatch;
+use crate::cpu::{Context, Exit, Registers, skip_iterations, step_guest};
+use crate::memory::{AddressSpace, PAGE_BYTES};
 
 const PAUSE_ENCODING: [u8; 2] = [0xf3, 0x90];
 
@@ -226,78 +228,6 @@ fn find_canonical_index(states: &[Registers], ranks: &[impl Ord]) -> Option<usiz
     indexes.sort_by_key(|index| states[*index]);
     let groups = indexes.chunk_by(|left, right| states[*left] == states[*right]);
     groups.filter(|group| group.len() == 1).map(|group| group[0]).min_by_key(|&index| &ranks[index])
-}
-
-/// Write-protects all guest memory on the host while it lives, and copies each page that is written.
-struct WriteWatch<'a> {
-    memory: &'a mut AddressSpace,
-    /// At most one entry for each page that the instructions of one cycle and its dry runs write.
-    original_pages: Vec<(u64, Vec<u8>)>,
-}
-
-impl<'a> WriteWatch<'a> {
-    fn new(memory: &'a mut AddressSpace) -> Self {
-        for region in memory.iterate_regions().filter(|region| region.protection.is_writable()) {
-            let protection = Protection(region.protection.0 & !libc::PROT_WRITE | libc::PROT_READ);
-            host::protect_range(region.get_range(), protection);
-        }
-        Self { memory, original_pages: Vec::new() }
-    }
-
-    /// Takes one step of `context`, which may write any writable page.
-    fn step_thread(&mut self, context: &mut Context, version: MachineVersion) -> Option<Exit> {
-        loop {
-            match step_cycle(context, self.memory, version) {
-                Some(Exit::Fault(fault)) if self.allow_write(&fault) => {}
-                exit => return exit,
-            }
-        }
-    }
-
-    /// Returns the current content of the written pages.
-    fn copy_pages(&self) -> Vec<Vec<u8>> {
-        let read_page = |page| self.memory.get_bytes(page, PAGE_BYTES as usize).unwrap_or_default();
-        self.original_pages.iter().map(|(page, _)| read_page(*page).to_vec()).collect()
-    }
-
-    /// Undoes the writes since [`Self::copy_pages`] returned `copies`. Of two aliases, the earlier copy is right.
-    fn restore_pages(&mut self, copies: &[Vec<u8>]) {
-        for (index, (page, original)) in self.original_pages.iter().enumerate().rev() {
-            let bytes = copies.get(index).unwrap_or(original);
-            self.memory.write_bytes(*page, bytes).expect("the guest has written the page");
-        }
-    }
-
-    /// Returns whether the watch caused `fault`, and if so lets the write proceed.
-    fn allow_write(&mut self, fault: &Fault) -> bool {
-        let page = align_down(fault.address);
-        let is_new_page = self.original_pages.iter().all(|(address, _)| *address != page);
-        if fault.signal == libc::SIGSEGV
-            && is_new_page
-            && let Some(region) = self.memory.find_region(page)
-            && region.protection.is_writable()
-            && let Ok(bytes) = self.memory.get_bytes(page, PAGE_BYTES as usize)
-        {
-            self.original_pages.push((page, bytes.to_vec()));
-            host::protect_range(page..page + PAGE_BYTES, region.protection);
-            return true;
-        }
-        false
-    }
-
-    fn is_memory_unchanged(&self) -> bool {
-        let mut pages = self.original_pages.iter();
-        pages.all(|(address, bytes)| self.memory.get_bytes(*address, bytes.len()) == Ok(bytes))
-    }
-}
-
-impl Drop for WriteWatch<'_> {
-    fn drop(&mut self) {
-        let regions = self.memory.iterate_regions();
-        for region in regions.filter(|region| region.protection.is_writable()) {
-            host::protect_range(region.get_range(), region.protection);
-        }
-    }
 }
 
 #[cfg(test)]

@@ -5,13 +5,16 @@
 //! then returns the real time in the next record.
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::log::MachineVersion;
 
 use crate::executor::Executor;
 
-/// The reads that are covered. Half of them cost a step, so this bounds the delay of the start.
+/// The reads that are covered. A sample costs a step, so this bounds the delay of the start.
 const MAX_READ_COUNT: u32 = 4_096;
+/// From machine version 5, each of the first reads gets a sample, since a program may time a computation only once.
+const EXACT_READ_COUNT: u32 = 512;
 
-/// 2^32 divided by the golden ratio. Its multiples select every second read on average, but without a
+/// 2^32 divided by the golden ratio. Its multiples select every second later read on average, but without a
 /// period that a loop could match. Some consecutive reads stay close, which other loops wait for.
 const GOLDEN_RATIO: u32 = 0x9e37_79b9;
 
@@ -39,7 +42,10 @@ impl Executor<'_> {
         }
         let start_up = &mut self.task.start_up;
         start_up.read_count += 1;
-        start_up.is_sample_requested = start_up.read_count.wrapping_mul(GOLDEN_RATIO) >> 31 == 1;
+        let is_exact = start_up.read_count <= EXACT_READ_COUNT
+            && self.task.machine_version >= MachineVersion::Fifth;
+        start_up.is_sample_requested =
+            is_exact || start_up.read_count.wrapping_mul(GOLDEN_RATIO) >> 31 == 1;
         start_up.is_sample_requested
     }
 }

@@ -19,7 +19,7 @@ use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
 use crate::lock_handoff::{Handoffs, WakeHistory};
 use crate::signals::ThreadSignals;
-use crate::slices::ThreadSlices;
+use crate::slices::{SLICE_NANOSECONDS, ThreadSlices};
 use crate::spin::Cycle;
 use crate::spin::legacy::TrialSchedule;
 use crate::tick_threads::{Ticks, WakeOrigin};
@@ -150,6 +150,8 @@ pub struct Scheduler {
     /// The threads with a [`Preemption`].
     preempted_count: usize,
     overtake_count: u32,
+    /// What threads have used of the slices within which they have blocked, since the latest slice end.
+    overtaking_nanoseconds: u64,
     /// The latest [`Thread::busy_until`].
     busy_until: GuestTime,
     /// A hash of the registers at the end of every slice, so that equal snapshots imply equal slices.
@@ -330,11 +332,20 @@ impl Scheduler {
         let thread = self.get_current_mut();
         let registers = thread.context.registers;
         thread.slices.remaining_count = None;
+        let keeps_core = preemption == Preemption::SliceEnd && thread.slices.trial.is_running();
         self.slice_end_hash =
             XxHash3_64::oneshot_with_seed(self.slice_end_hash, registers.as_bytes());
-        self.overtake_count = 0;
+        (self.overtake_count, self.overtaking_nanoseconds) = (0, 0);
         self.record_progress();
-        self.yield_current();
+        if !keeps_core {
+            self.yield_current();
+        }
+    }
+
+    /// Records that a thread blocks after `nanoseconds` of its slice. Woken threads together overtake a preempted one
+    /// by about a slice.
+    pub fn record_partial_slice(&mut self, nanoseconds: u64) {
+        self.overtaking_nanoseconds = self.overtaking_nanoseconds.saturating_add(nanoseconds);
     }
 
     /// Removes the mark of the current thread, which is about to run.
@@ -360,6 +371,10 @@ impl Scheduler {
     pub fn select_thread(&mut self, now: GuestTime, previous_id: ThreadId) -> bool {
         if now >= self.busy_until {
             return self.overtake_used_slice();
+        }
+        let current = self.get_current();
+        if current.preemption == Some(Preemption::SliceEnd) && current.slices.trial.is_running() {
+            return true;
         }
         if self.prefer_tick_thread(now, previous_id) {
             return self.get_current().preemption == Some(Preemption::SliceEnd);
@@ -423,9 +438,12 @@ impl Scheduler {
         let woken_thread = self.iterate_runnable_threads().find(|thread| thread.is_woken);
         let woken_id = woken_thread.map(|thread| thread.id);
         if self.run_queue.len() > 1 {
-            self.get_current_mut().slices.record_long_run();
+            self.get_current_mut().slices.record_delaying_slice();
         }
-        let woken_id = woken_id.filter(|_| self.overtake_count < MAX_OVERTAKE_COUNT);
+        let woken_id = woken_id.filter(|_| {
+            self.overtake_count < MAX_OVERTAKE_COUNT
+                && self.overtaking_nanoseconds < SLICE_NANOSECONDS
+        });
         if let Some(id) = woken_id {
             self.overtake_count += 1;
             self.move_to_front(id);
@@ -597,6 +615,19 @@ mod tests {
         fixture.scheduler.mark_preempted(Preemption::Handoff);
         fixture.scheduler.move_to_front(WORKERS[0]);
         assert_eq!(fixture.start_run().0, WORKERS[0]);
+    }
+
+    #[test]
+    fn threads_that_wake_each_other_overtake_a_preempted_one_by_a_slice() {
+        let mut fixture = Fixture::start_job();
+        fixture.scheduler.wake_thread(WORKERS[0]);
+        for index in 0..4 {
+            assert_eq!(fixture.start_run().0, WORKERS[index % 2]);
+            fixture.scheduler.wake_thread(WORKERS[(index + 1) % 2]);
+            fixture.scheduler.record_partial_slice(SLICE_NANOSECONDS / 4);
+            fixture.scheduler.block_current(None);
+        }
+        assert_eq!(fixture.start_run().0, JOB);
     }
 
     #[test]

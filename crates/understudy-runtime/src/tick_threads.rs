@@ -13,6 +13,8 @@ use crate::threads::{Thread, WaitKind};
 
 /// A tick thread has taken part in this many of the last 64 ticks. Two threads of a pool that alternate have 32.
 const MIN_TICK_COUNT: u32 = 44;
+/// The same share suffices in a match with fewer ticks, from this many on.
+const MIN_TOTAL_TICK_COUNT: u64 = 12;
 /// Replies to inputs count as ticks only after this time without an update that a timeout has caused.
 const MAX_TICK_INTERVAL_NANOSECONDS: u64 = NANOSECONDS_PER_SECOND;
 
@@ -46,7 +48,7 @@ pub struct Ticks {
 }
 
 /// The ticks that a thread has begun, or whose updates it has sent.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
 pub struct TickHistory {
     /// Bit `i` stands for tick `last_index - i`.
     bits: u64,
@@ -69,7 +71,10 @@ impl TickHistory {
 
 impl Ticks {
     pub fn is_tick_thread(&self, history: &TickHistory) -> bool {
-        history.get_bits(self.count).count_ones() >= MIN_TICK_COUNT
+        let count = history.get_bits(self.count).count_ones();
+        count >= MIN_TICK_COUNT
+            || (MIN_TOTAL_TICK_COUNT..64).contains(&self.count)
+                && 64 * count >= MIN_TICK_COUNT * self.count as u32
     }
 }
 
@@ -115,10 +120,25 @@ impl Executor<'_> {
         ticks.origin = Some(origin.thread);
         let tick_index = ticks.count;
         for id in [origin.thread, self.task.clock.get_running_thread()] {
-            if let Some(thread) = threads.find_thread(id) {
-                thread.slices.tick_history.record_tick(tick_index);
-            }
+            self.record_tick(id, tick_index);
         }
+    }
+
+    /// Records that the thread `id` takes part in the tick with `tick_index`.
+    fn record_tick(&mut self, id: ThreadId, tick_index: u64) {
+        let Some(thread) = self.task.threads.find_thread(id) else { return };
+        let distance = tick_index - thread.slices.tick_history.last_index;
+        if distance == 0 {
+            return;
+        }
+        thread.slices.tick_history.record_tick(tick_index);
+        let history = thread.slices.tick_history;
+        // While another thread has run a tick, this one may have run a job.
+        let is_sample = distance == 1
+            && self.task.threads.ticks.is_tick_thread(&history)
+            && self.allows_native_ticks();
+        let thread = self.task.threads.find_thread(id).expect("the thread was just found");
+        thread.slices.record_tick(self.task.clock.get_time(), is_sample);
     }
 
     /// Returns whether the tick does not wait for the current thread. Before the first tick, that is assumed of any

@@ -273,6 +273,7 @@ fn replay_gives_recordings_of_released_machine_versions_the_results_of_that_vers
         (4, "processes"),
         (4, "slices"),
         (5, "processes"),
+        (5, "slices"),
     ] {
         let fixtures =
             Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/machine_{version}"));

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, MachineVersion, RecordWriter};
+use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 
@@ -23,6 +25,9 @@ use crate::session::Urgency;
 /// The match pauses, with its clocks, once a step has been held this long. It exceeds the time of an
 /// ordinary reconfiguration, and limits the burst of updates that follows one.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+
+/// The uncommitted steps up to which slices run, if the tick waits for them. They take about 100 ms of CPU time.
+const MAX_SLICE_LEAD_STEP_COUNT: u64 = 48;
 
 /// The match also pauses once it holds this much output.
 pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
@@ -373,9 +378,8 @@ impl Replica {
         {
             return Some(Trigger::Other);
         }
-        // The next tick commits only after a follower has run every slice before it.
         if metadata.status.has_unfinished_slices
-            && (is_starting || metadata.committed_step.get_next() >= metadata.status.step)
+            && (is_starting || is_next_slice_due(&metadata.status, metadata.committed_step))
         {
             return Some(Trigger::Other);
         }
@@ -399,9 +403,26 @@ impl Replica {
     }
 }
 
+/// Returns whether the slices that the step of `status` has left may run. The next tick commits only after a follower
+/// has run every slice before it, so a background job stays one step ahead at most.
+fn is_next_slice_due(status: &StepStatus, committed_step: Step) -> bool {
+    let max_lead = if status.measurement.is_background { 1 } else { MAX_SLICE_LEAD_STEP_COUNT };
+    status.step.0 <= committed_step.0 + max_lead
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_slices_of_a_background_job_wait_for_each_commit() {
+        for (is_background, expected_lead) in [(true, 1), (false, MAX_SLICE_LEAD_STEP_COUNT)] {
+            let mut status = StepStatus { step: Step(100), ..StepStatus::default() };
+            status.measurement.is_background = is_background;
+            assert!(is_next_slice_due(&status, Step(100 - expected_lead)));
+            assert!(!is_next_slice_due(&status, Step(99 - expected_lead)));
+        }
+    }
 
     #[test]
     fn batch_window_is_short_for_requests_and_bounded_however_rare_the_answers() {

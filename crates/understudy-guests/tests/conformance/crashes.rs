@@ -94,6 +94,14 @@ fn an_abort_behind_a_start_script_leaves_the_core_file_of_the_server() {
 }
 
 #[test]
+fn a_wrapper_that_repeats_the_signal_of_its_child_leaves_the_core_file_of_the_server() {
+    let run = CrashedRun::run_program("abort 0", Some(r#""$@"; kill -ABRT $$"#));
+    assert_eq!(run.runner.get_transcript().status.exit_status, Some(Signaled(6)));
+    assert_eq!(run.get_crash().thread_name, "physics");
+    run.assert_stacks();
+}
+
+#[test]
 fn a_core_file_beyond_its_quota_keeps_the_stacks_and_small_regions() {
     // The unit of `ulimit` is 512 bytes.
     let run = CrashedRun::run_program("fault 16", Some(r#"ulimit -c 4096; exec "$@""#));

@@ -64,6 +64,11 @@ fn parent_and_child_share_mappings_files_and_locks() {
 }
 
 #[test]
+fn open_files_of_a_reaped_child_in_proc_survive_a_rename() {
+    check_program("open_proc_file.c");
+}
+
+#[test]
 fn spawned_programs_run() {
     check_program("spawning.c");
 }

@@ -58,6 +58,39 @@ fn a_background_job_of_large_syscalls_delays_no_tick() {
 }
 
 #[test]
+fn a_background_job_of_scans_or_single_steps_delays_no_tick() {
+    check_jobs_in_c(&["scan 3000", "flags 100000"], Duration::ZERO);
+}
+
+/// Returns the slices of 20 ticks of `heavy_tick.c` in `mode`, after 60 earlier ticks.
+fn count_slices_of_later_ticks(mode: &str) -> u64 {
+    let (program, _directory) = build_server(&format!("heavy_tick.c {mode}"));
+    let options = RunnerOptions { digest_interval: Some(4), ..RunnerOptions::default() };
+    let mut player = RunnerPlayer::start_server(&program, options).unwrap();
+    let [first_count, last_count] = [60, 20].map(|tick_count| {
+        (0..tick_count).for_each(|_| drop(player.receive_update().unwrap()));
+        player.runner.get_transcript().slice_count
+    });
+    check_replay(&player.runner, player.runner.get_transcript().status.step.0 / RESTORE_COUNT + 1);
+    last_count - first_count
+}
+
+#[test]
+fn a_long_tick_becomes_native_although_it_never_sleeps() {
+    assert_eq!(count_slices_of_later_ticks("late"), 0);
+}
+
+#[test]
+fn a_long_tick_becomes_native_although_another_thread_wakes() {
+    assert_eq!(count_slices_of_later_ticks("timer"), 0);
+}
+
+#[test]
+fn a_tick_that_spins_for_another_thread_stays_translated() {
+    assert_ne!(count_slices_of_later_ticks("spinning"), 0);
+}
+
+#[test]
 fn the_first_job_of_a_worker_with_short_runs_delays_no_tick() {
     check_jobs_in_c(&["sort 150"], WARM_UP_TIME);
 }
@@ -149,4 +182,17 @@ fn slices_of_node_are_exact() {
 #[test]
 fn slices_of_java_are_exact() {
     check_background_job("BackgroundJob.java 60", WARM_UP_TIME);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "SL7: a gap of")]
+    fn a_background_job_of_page_faults_delays_no_tick() {
+        let (program, _directory) = build_server("background_job.c table 200000");
+        let mut player = RunnerPlayer::start_server(&program, RunnerOptions::default()).unwrap();
+        let gap = player.run_job().unwrap().longest_gap;
+        assert!(gap <= MAX_GAP, "SL7: a gap of {gap:?}");
+    }
 }

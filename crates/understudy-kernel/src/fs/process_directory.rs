@@ -212,6 +212,9 @@ impl Context<'_> {
         let entries = content.entries.iter().filter(|(name, _)| is_removed(name));
         for (name, id) in entries.map(|(name, &id)| (name.clone(), id)).collect::<Vec<_>>() {
             self.remove_entries(id, &|_| true);
+            if self.kernel.file_system.nodes[id].is_directory() {
+                self.kernel.reparent_open_entries(id, directory);
+            }
             self.kernel.file_system.unlink_node(directory, &name, id);
             self.free_unused_node(id);
         }

@@ -12,6 +12,7 @@ use understudy_protocol::crash::{CoreFile, Crash, MAX_CORE_FILE_BYTES};
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 
+use crate::clock::NANOSECONDS_PER_SECOND;
 use crate::executor::Executor;
 use crate::processes::StateChange;
 use crate::signals::SignalRecord;
@@ -31,6 +32,9 @@ const CORE_SIGNALS: [i32; 10] = [
     libc::SIGSYS,
 ];
 
+/// The time after a crash within which a wrapper repeats its signal.
+const MAX_FORWARDING_NANOSECONDS: u64 = 5 * NANOSECONDS_PER_SECOND;
+
 /// Returns the address of an access that has caused `record`.
 fn find_fault_address(record: &SignalRecord) -> Option<u64> {
     let is_access = matches!(record.number, libc::SIGSEGV | libc::SIGBUS);
@@ -47,6 +51,7 @@ impl Executor<'_> {
     pub fn terminate_process(&mut self, record: SignalRecord, thread_id: ThreadId) {
         if self.task.machine_version >= MachineVersion::Fifth
             && CORE_SIGNALS.contains(&record.number)
+            && !self.is_forwarded_crash(record)
         {
             if !self.make_space_resident() {
                 return;
@@ -56,7 +61,23 @@ impl Executor<'_> {
         self.exit_process(StateChange::Killed(record.number as u8));
     }
 
+    /// Returns whether the selected process has sent itself the signal of a crash that has just happened, as
+    /// `timeout` and `npm` do to pass the status of their child on.
+    fn is_forwarded_crash(&self, record: SignalRecord) -> bool {
+        matches!(record.code, libc::SI_USER | libc::SI_TKILL)
+            && record.source as u32 == self.get_process_id()
+            && self.task.process.descendant_crash.is_some_and(|(signal, time)| {
+                signal == record.number
+                    && self.task.clock.get_time().0 - time.0 <= MAX_FORWARDING_NANOSECONDS
+            })
+    }
+
     fn report_crash(&mut self, record: SignalRecord, thread_id: ThreadId) {
+        let (mut id, crash) =
+            (self.task.process.parent_id, (record.number, self.task.clock.get_time()));
+        while let Some(ancestor) = self.task.process.get_mut(id) {
+            (id, ancestor.descendant_crash) = (ancestor.parent_id, Some(crash));
+        }
         self.call_kernel(|kernel, guest| kernel.clear_core_file(guest));
         let core_file = self.write_core_file(record, thread_id);
         if core_file == CoreFile::Absent {

@@ -105,6 +105,13 @@ pub fn count_added_mappings() -> usize {
     2 * lock_watch().protected_run_count
 }
 
+/// Returns the result of [`count_added_mappings`] if `page` were write-protected too, or 0 if that adds no mapping.
+pub fn count_mappings_with_page(page: u64) -> usize {
+    let watch = lock_watch();
+    let is_new_run = !watch.is_protected(page) && watch.count_protected_neighbours(page) == 0;
+    if is_new_run { 2 * (watch.protected_run_count + 1) } else { 0 }
+}
+
 /// Ends every watch, and reports no page.
 pub fn release_all_pages() {
     let mut watch = lock_watch();

@@ -100,6 +100,8 @@ pub struct GuestProcess {
     pub start_time: GuestTime,
     /// The name that its main thread had when the process exited.
     pub zombie_name: [u8; 16],
+    /// The signal and the time of the latest crash of a descendant.
+    pub descendant_crash: Option<(i32, GuestTime)>,
 }
 
 impl GuestProcess {
@@ -123,6 +125,7 @@ impl GuestProcess {
             children_cpu_nanoseconds: 0,
             start_time,
             zombie_name: [0; 16],
+            descendant_crash: None,
         }
     }
 }

@@ -119,6 +119,10 @@ impl Executor<'_> {
         {
             return self.interrupt_wait(wait, &action);
         }
+        if self.task.threads.has_preempted_thread() && !self.has_legacy_slices() {
+            let nanoseconds = self.task.threads.get_current().slices.get_used_nanoseconds();
+            self.task.threads.record_partial_slice(nanoseconds);
+        }
         let thread = self.task.threads.get_current_mut();
         thread.wait = Some(wait);
         thread.busy_wait = BusyWait::default();

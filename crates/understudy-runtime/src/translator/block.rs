@@ -21,6 +21,8 @@ pub enum InstructionClass {
     Plain,
     /// A plain instruction that locks the bus. A thread holds no spinlock right before it takes one.
     Atomic,
+    /// A repeated `scas`, `cmps` or `lods`. It is a loop of single iterations, each of which is counted.
+    Scan,
     Jump,
     ConditionalJump,
     IndirectJump,
@@ -52,7 +54,32 @@ pub struct Block<'a> {
     pub instructions: Vec<GuestInstruction>,
 }
 
-fn classify_instruction(instruction: &Instruction) -> InstructionClass {
+/// Returns whether `instruction` repeats a read of a string, with 64-bit addresses and the default segment.
+fn is_scan(instruction: &Instruction) -> bool {
+    let is_wide_string = |kind| matches!(kind, OpKind::MemorySegRSI | OpKind::MemoryESRDI);
+    use Mnemonic::*;
+    let is_read = matches!(
+        instruction.mnemonic(),
+        Scasb
+            | Scasw
+            | Scasd
+            | Scasq
+            | Cmpsb
+            | Cmpsw
+            | Cmpsd
+            | Cmpsq
+            | Lodsb
+            | Lodsw
+            | Lodsd
+            | Lodsq
+    );
+    (instruction.has_repe_prefix() || instruction.has_repne_prefix())
+        && instruction.op_kinds().any(is_wide_string)
+        && instruction.segment_prefix() == Register::None
+        && is_read
+}
+
+fn classify_instruction(instruction: &Instruction, counts_scans: bool) -> InstructionClass {
     use InstructionClass::*;
     use Mnemonic::*;
     if instruction.memory_base() == Register::EIP {
@@ -71,6 +98,7 @@ fn classify_instruction(instruction: &Instruction) -> InstructionClass {
         (_, Xchg) if instruction.op0_kind() == OpKind::Memory => Atomic,
         _ => match instruction.flow_control() {
             FlowControl::Next if instruction.has_lock_prefix() => Atomic,
+            FlowControl::Next if counts_scans && is_scan(instruction) => Scan,
             FlowControl::Next => Plain,
             FlowControl::ConditionalBranch => ConditionalJump,
             _ => Untranslated,
@@ -83,7 +111,7 @@ fn is_counted(instruction: &Instruction, class: InstructionClass) -> bool {
     use InstructionClass::*;
     match class {
         Jump | ConditionalJump => instruction.near_branch_target() <= instruction.ip(),
-        IndirectJump | Return | Atomic => true,
+        IndirectJump | Return | Atomic | Scan => true,
         _ => false,
     }
 }
@@ -100,6 +128,7 @@ impl<'a> Block<'a> {
         memory: &'a AddressSpace,
         start: u64,
         ends_at_writes: bool,
+        counts_scans: bool,
         factory: &mut InstructionInfoFactory,
     ) -> Result<Self, (InstructionClass, u64)> {
         use InstructionClass::*;
@@ -116,7 +145,7 @@ impl<'a> Block<'a> {
         let mut instructions = Vec::with_capacity(16);
         while instructions.len() < MAX_INSTRUCTION_COUNT && decoder.ip() < page_end {
             let decoded = decoder.decode();
-            let class = classify_instruction(&decoded);
+            let class = classify_instruction(&decoded, counts_scans);
             let is_translated = !matches!(class, Syscall | StateSave | Untranslated);
             if instructions.is_empty() && !is_translated {
                 return Err((class, decoded.next_ip()));

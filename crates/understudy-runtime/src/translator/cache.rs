@@ -72,6 +72,8 @@ const RESERVED_EXIT_COUNT: usize = 256;
 const MAX_JUMP_MODE_BYTES: u64 = 2 << 20;
 /// The bound on the host mappings that write protection adds, within the margin below `vm.max_map_count`.
 const MAX_ADDED_MAPPING_COUNT: usize = 4_096;
+/// A page that would pass this count is not protected. The rest is for writes that split a protected range.
+pub const MAX_WATCH_MAPPING_COUNT: usize = MAX_ADDED_MAPPING_COUNT / 4 * 3;
 
 /// A bound on the cache and on its tables in the heap.
 const MAX_MEMORY_BYTES: u64 = 96 << 20;

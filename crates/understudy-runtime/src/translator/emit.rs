@@ -96,6 +96,7 @@ impl Emitter<'_> {
             }
             match instruction.class {
                 Atomic => self.emit_plain(instruction),
+                Scan => self.emit_scan(instruction),
                 Jump | ConditionalJump => self.emit_jump(instruction),
                 Return if decoded.code() == Code::Retnq && self.has_shadow_stack() => {
                     self.cache.write_return(decoded.ip(), needs_count)
@@ -164,8 +165,10 @@ impl Emitter<'_> {
         instructions: &[GuestInstruction],
         branch: &GuestInstruction,
     ) -> Option<usize> {
-        // The count of an atomic instruction stays if that faults.
-        if !branch.is_counted || branch.class == InstructionClass::Atomic {
+        // The count of an atomic instruction or a scan stays if that faults.
+        if !branch.is_counted
+            || matches!(branch.class, InstructionClass::Atomic | InstructionClass::Scan)
+        {
             return None;
         }
         let (mut comparison_index, mut next_address) = (None, branch.decoded.ip());
@@ -284,6 +287,30 @@ impl Emitter<'_> {
         self.cache.code.write_load(RCX, SAVED_RCX);
         self.cache.copy_instruction(address, bytes);
         self.cache.code.bind_label(is_finished);
+    }
+
+    /// Emits a loop that counts and runs one iteration of a scan in each round.
+    fn emit_scan(&mut self, instruction: &GuestInstruction) {
+        let (decoded, bytes) = (&instruction.decoded, self.block.get_bytes(instruction));
+        let start = self.cache.code.address;
+        if instruction.is_counted {
+            self.emit_count(instruction);
+        }
+        let is_finished = self.cache.code.write_short_jump(0xe3); // jrcxz
+        self.cache.add_origin(decoded.ip(), SavedRegisters::None);
+        // Each repeat prefix becomes a segment override without effect.
+        let iteration = bytes.iter().map(|&byte| if byte & 0xfe == 0xf2 { 0x3e } else { byte });
+        let code = &mut self.cache.code;
+        code.write_bytes(&iteration.collect::<Vec<_>>());
+        code.write_bytes(&[0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]
+        let opcode: &[u8] = match (decoded.rflags_modified(), decoded.has_repe_prefix()) {
+            (0, _) => JUMP,
+            (_, true) => &[0x0f, 0x84],  // je
+            (_, false) => &[0x0f, 0x85], // jne
+        };
+        code.write_relative(opcode, start);
+        code.bind_label(is_finished);
+        self.cache.write_link(decoded.next_ip());
     }
 
     /// Emits an instruction whose memory operand is relative to `rip`, and so out of reach from the cache.

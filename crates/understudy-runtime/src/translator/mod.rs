@@ -1,7 +1,7 @@
 //! A binary translator that stops a thread after a given number of branches.
 //!
 //! Translated code has the effects of native code. It counts backward jumps, indirect jumps, returns, atomic
-//! instructions and parts of long copies, and stops before the first of them that exceeds the count. That point
+//! instructions, string scans and parts of long copies, and stops before the first of them that exceeds the count. That point
 //! depends on guest state alone, so the code cache is no part of a snapshot, and may be flushed at any time.
 //! journal/time-slices.md has the design and its measurements.
 
@@ -10,10 +10,10 @@ mod cache;
 mod calls;
 mod counters;
 mod emit;
+mod page_changes;
 mod repetition;
 mod stress;
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use iced_x86::InstructionInfoFactory;
@@ -22,19 +22,18 @@ use self::block::{Block, InstructionClass};
 pub use self::cache::get_memory_bound;
 use self::cache::{
     Breakpoint, CALL_MISS_INDEX, CALL_TABLE, CodeCache, EXIT_INDEX, ExitKind, JUMP_MISS_INDEX,
-    JUMP_TABLE, MISSING_TARGET, NO_INDEX, SavedRegisters, get_address,
+    JUMP_TABLE, MAX_WATCH_MAPPING_COUNT, MISSING_TARGET, NO_INDEX, SavedRegisters, get_address,
 };
 use self::calls::CallMode;
 use self::emit::Emitter;
+use self::page_changes::PageChanges;
 use self::repetition::get_repetition_cost;
 pub use self::stress::enable_stress_mode;
 use crate::cpu::{self, Context, Exit, Fault, MAX_INSTRUCTION_BYTES, decode_at_address};
 use crate::memory::{AddressSpace, align_down, code_watch};
 
-/// A page that changes this often in one period is no longer watched. Its blocks check their bytes instead.
-const MAX_PAGE_CHANGE_COUNT: u32 = 64;
-/// The length of that period, in ticks of the CPU timer.
-const CHANGE_PERIOD_TICK_COUNT: u64 = 64;
+/// The branches that stand for a single step, which takes a few microseconds.
+const STEP_BRANCH_COUNT: u64 = 512;
 
 /// The steps without a whole slice or a translated tick after which the cache is freed.
 const MAX_IDLE_STEP_COUNT: u32 = 4_096;
@@ -65,9 +64,9 @@ pub struct Translator {
     call_mode: CallMode,
     /// See [`Self::run_to_address`].
     stop_address: Option<u64>,
-    /// How often each page has changed in the current period.
-    page_change_counts: BTreeMap<u64, u32>,
-    period_end_tick: u64,
+    /// Whether string scans and single steps are counted, as they are from machine version 5.
+    pub counts_slow_instructions: bool,
+    page_changes: PageChanges,
     idle_step_count: u32,
     /// See [`Emitter::forward_links`]. It keeps its allocation between translations.
     forward_links: Vec<(u64, u32)>,
@@ -106,6 +105,9 @@ impl Translator {
                 dispatch => match self.resolve_block(context.registers.rip, memory, dispatch) {
                     Ok(address) => self.run_cache(context, memory, address, remaining_count),
                     Err((class, next_address)) => {
+                        if self.counts_slow_instructions && class != InstructionClass::Syscall {
+                            *remaining_count = remaining_count.saturating_sub(STEP_BRANCH_COUNT);
+                        }
                         prepare_untranslated(context, class, next_address)
                     }
                 },
@@ -139,7 +141,7 @@ impl Translator {
         if self.cache.is_some() && self.idle_step_count < MAX_IDLE_STEP_COUNT {
             self.idle_step_count += 1;
             if self.idle_step_count == MAX_IDLE_STEP_COUNT {
-                (self.cache, self.page_change_counts) = Default::default();
+                (self.cache, self.page_changes) = Default::default();
             }
         }
     }
@@ -156,14 +158,9 @@ impl Translator {
         };
         while let Some(page) = code_watch::pop_changed_page() {
             cache.remove_page(page);
-            *self.page_change_counts.entry(page).or_default() += 1;
+            self.page_changes.record_change(page);
         }
-        if cpu::get_tick_count() >= self.period_end_tick {
-            self.period_end_tick = cpu::get_tick_count() + CHANGE_PERIOD_TICK_COUNT;
-            let counts = std::mem::take(&mut self.page_change_counts).into_iter();
-            let unwatched_pages = counts.filter(|(_, count)| *count >= MAX_PAGE_CHANGE_COUNT);
-            unwatched_pages.for_each(|(page, _)| cache.remove_page(page));
-        }
+        self.page_changes.advance_period(cpu::get_tick_count(), |page| cache.remove_page(page));
         true
     }
 
@@ -196,10 +193,10 @@ impl Translator {
         let (host_address, mut start) = (cache.code.address, address);
         self.forward_links.clear();
         loop {
-            let (change_counts, forward_links) =
-                (&self.page_change_counts, &mut self.forward_links);
+            let (changes, links) = (&self.page_changes, &mut self.forward_links);
+            let counts_scans = self.counts_slow_instructions;
             let result =
-                translate_block(cache, factory, change_counts, forward_links, memory, start);
+                translate_block(cache, factory, changes, links, memory, start, counts_scans);
             let return_link = match result {
                 Err(error) if start == address => return Err(error),
                 Err(_) => break,
@@ -342,29 +339,31 @@ fn prepare_untranslated(
 fn translate_block(
     cache: &mut CodeCache,
     factory: &mut InstructionInfoFactory,
-    page_change_counts: &BTreeMap<u64, u32>,
+    page_changes: &PageChanges,
     forward_links: &mut Vec<(u64, u32)>,
     memory: &AddressSpace,
     start: u64,
+    counts_scans: bool,
 ) -> Result<Option<u32>, (InstructionClass, u64)> {
     // A write through another alias does not fault.
     let needs_check = |page: u64| {
         memory.find_region(page).is_some_and(|region| {
-            let change_count = page_change_counts.get(&page).copied().unwrap_or(0);
             region.alias_offset.is_some()
-                || region.protection.is_writable() && change_count >= MAX_PAGE_CHANGE_COUNT
+                || region.protection.is_writable()
+                    && (page_changes.is_checked(page)
+                        || code_watch::count_mappings_with_page(page) > MAX_WATCH_MAPPING_COUNT)
         })
     };
     let first_page = align_down(start);
     let next_page = align_down(start.saturating_add(MAX_INSTRUCTION_BYTES - 1));
     let is_checked = needs_check(first_page) || (next_page != first_page && needs_check(next_page));
-    let block = Block::decode_block(memory, start, is_checked, factory)?;
+    let block = Block::decode_block(memory, start, is_checked, counts_scans, factory)?;
 
     let pages = [first_page, align_down(block.get_range().end - 1)];
     let pages = &pages[..1 + usize::from(pages[0] != pages[1])];
     for &page in pages {
         let protection = memory.find_region(page).expect("the block is mapped").protection;
-        code_watch::watch_page(page, protection, !needs_check(page));
+        code_watch::watch_page(page, protection, !is_checked);
     }
     cache.begin_block(start, pages);
     let mut emitter = Emitter { cache, factory, block: &block, is_checked, forward_links };

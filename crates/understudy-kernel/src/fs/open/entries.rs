@@ -8,7 +8,7 @@ use crate::fs::node::NodeId;
 use crate::fs::resolve::Location;
 use crate::fs::tree::join_path;
 use crate::kernel::Kernel;
-use crate::open_file::{EntryState, FileId, NodeFile, Object};
+use crate::open_file::{EntryState, FileId, NodeFile, Object, OpenFile};
 
 impl Kernel {
     /// Returns the state of a file that opens `node` at `location`. For `O_TMPFILE`, `location` is
@@ -75,6 +75,17 @@ impl Kernel {
             let old_path = &mut self.files[id].get_node_file().path;
             let relative_path = old_path.get(entries.path_length..).unwrap_or_default();
             *old_path = ByteBuf::from([&path, relative_path].concat());
+        }
+    }
+
+    /// Gives the open files of `directory`, which the kernel itself removes from `parent`, a parent that exists.
+    pub(in crate::fs) fn reparent_open_entries(&mut self, directory: NodeId, parent: NodeId) {
+        for id in 0..self.files.get_end() {
+            if let Some(OpenFile { object: Object::Node(file), .. }) = self.files.get_mut(id)
+                && file.parent == directory
+            {
+                file.parent = parent;
+            }
         }
     }
 

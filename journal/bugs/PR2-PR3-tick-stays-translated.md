@@ -1,0 +1,39 @@
+# PR2 and PR3: a long tick stayed translated
+
+**Found** by an independent test of `2517e9da`: `cases/reports/late_tick_stays_translated.py` and `tick_beside_receiver_stays_translated.py`.
+
+**How it showed.** A tick that fits its period natively, but not when translated, had 9 to 19 ticks a second for good.
+
+**Cause.** A thread became native after 10 s of blocks, with no slice end at which another thread was runnable. A late tick never blocks, and a receiver or timer thread is runnable in every long tick.
+
+**Fix.** The missing rule is that a tick needs translation only if it cannot finish unless it is preempted. `native_trials.rs` tests that directly. After 8 ticks that take slices, the thread keeps the core for 4 ticks,
+for a quarter more slices than it has needed. If it finishes them, it is native. Ticks of that length then no longer count as long runs, nor as a reason for translation while a sibling is preempted.
+A young match identifies its tick thread after 12 ticks instead of 44. All of this follows from logged counts, so it needs no event.
+
+**Rejected.**
+
+| Option | Reason |
+|---|---|
+| Make every thread that sends the updates native | A tick that counts its retries while it awaits a worker also uses up slices. Natively it stalls for 1 s, and the followers are copied again |
+| Decide by who has woken the other thread | The tick wakes a logger as it wakes a worker, and may await a worker that a timer wakes |
+| A trial with a fixed bound of 100 ms | A tick that spins would have a gap of that length in each trial |
+
+**Result.** Ticks a second and use of the core, over the first 20 s of `understudy check`, whose clock is CPU time, with a native tick of about 20 ms. One run each, on a Xeon VM at a load average of about 60. The rules were not tuned to these servers.
+
+| Server | `fea19856` | Before | After |
+|---|---|---|---|
+| CPython, an idle thread | 29.9, 65% | 27.6, 100% | 29.7, 66% |
+| CPython, with receiver, timer and logger threads | 29.9, 66% | 24.0, 99% | 29.6, 69% |
+| C++, with receiver and timer threads | 29.9, 64% | 29.8, 97% | 29.9, 65% |
+| Node | 30.0, 70% | 24.7, 99% | 29.3, 57% |
+| Java, with receiver and timer threads | 29.3, 46% | 26.4, 70% | 26.8, 56% |
+| Go | 29.9, 63% | 30.1, 90% | 30.0, 90% |
+
+Java loses its ticks in the first 3 s, while its code is cold and translated. It then stays native.
+
+**Cost.** A tick that spins wastes a quarter of its slices in a trial, at most once in 512 ticks. One that spins only rarely can pass, and then stalls for 1 s. The next trial is then 512 ticks later, and after a second stall 32,768.
+A thread of a pool that runs nearly all ticks, each of several slices, now becomes native, so that a job on it delays the tick.
+
+**Still open.** Go, a recorded match, and a tick beside a preempted job stay translated, and so do the workers of a parallel tick.
+
+**Tests.** `a_long_tick_becomes_native_although_it_never_sleeps`, `a_long_tick_becomes_native_although_another_thread_wakes`, `a_tick_that_spins_for_another_thread_stays_translated`, and those of `native_trials.rs`.

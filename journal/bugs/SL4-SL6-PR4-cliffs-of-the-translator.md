@@ -1,0 +1,17 @@
+# SL4, SL5, SL6 and PR4: costs that grew without a bound
+
+**Found** by an independent test of `2517e9da`: `large_hot_code.py` and `spin_probe_cost.py` in `cases/slices/`, and `cases/reports/counters_beside_code.py`.
+
+| Bug | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| SL4, pages | The cache was flushed at 2,048 write-protected ranges, and so in every round | Beyond 1,536 ranges, the blocks of a further page compare their bytes | 1.5 ticks a second | 30 |
+| PR4 | A page lost its protection after 64 changes in 256 ms of CPU, which none of 200 pages reached, and regained it in each period | After 512 changes of all pages, a second change suffices. The time without protection doubles up to 16 s | 19,391 ns a call | 51 ns |
+| SL5, SL6 | The proof of a spin write-protected all memory twice, which also ended the watch of all writable code | The written pages follow from the decoded instruction. Only one with an uncertain address protects all memory | 5.9 ticks a second with 1 GiB | 30 |
+
+The copied pages are those that would have faulted, and the kind of a block is invisible to the program, so none of this needs a machine version. The mode `branches` of SL4 already passed, since blocks share the code after a forward jump.
+
+**Rejected.** Protecting the gaps between pages of code would make every write to data there fault. Evicting the oldest part of a full cache gains nothing for code that runs in a cycle.
+
+**Still open.** Hot code whose translation exceeds 22 MiB is translated again in every round. A tick thread escapes that by becoming native, and a worker does not.
+
+**Tests.** `changes_take_a_small_share_of_the_time_for_any_number_of_pages` checks the rule of PR4. `check_scattered_code` in `unusual_instructions.c` and the tests of spins and locks check the results of the new paths. Only the cases measure the speed of SL4 to SL6.
