@@ -26,7 +26,7 @@ pub(crate) struct ExpiryTracker {
     own_retention: Duration,
     /// When this run of the agent first knew of each end.
     observation_times: Mutex<HashMap<MatchId, HostTime>>,
-    /// The matches that an operator has removed. A missing record is no proof, since a restore can cause it.
+    /// The matches that are known to be removed. A missing record is no proof, since a restore can cause it.
     removed_ids: Mutex<HashSet<MatchId>>,
 }
 
@@ -50,7 +50,7 @@ impl ExpiryTracker {
         self.removed_ids.lock().remove(&match_id);
     }
 
-    /// Notes that `match remove` has deleted the record of `match_id`.
+    /// Notes that the match `match_id` is removed.
     pub fn record_removal(&self, match_id: MatchId) {
         let mut removed_ids = self.removed_ids.lock();
         if removed_ids.len() > MAX_OBSERVATION_COUNT {
@@ -68,7 +68,7 @@ impl ExpiryTracker {
         self.observation_times.lock().contains_key(&match_id)
     }
 
-    fn get_retention<'a>(
+    pub fn get_retention<'a>(
         &self,
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
@@ -95,6 +95,13 @@ impl ExpiryTracker {
             end.retention_seconds = Some(longest.as_secs());
         }
         Ok(())
+    }
+
+    /// Returns whether the wall clock shows that the end of `record` is older than the retention of this host.
+    /// That alone must not delete anything.
+    pub fn is_older_than_retention(&self, record: &MatchRecord) -> bool {
+        let retention = self.get_retention(record, []);
+        record.end.as_ref().is_some_and(|end| read_wall_time() - end.ended_at >= retention)
     }
 
     /// Returns whether the end of `record` is older than the retention of this host and of `holders`.

@@ -99,8 +99,7 @@ impl GatewayDirectory {
             match result {
                 // A gateway registers again only at its next renewal.
                 Ok(listing)
-                    if listing.records.is_empty()
-                        && arbiter.require_complete_records().is_err() => {}
+                    if listing.records.is_empty() && arbiter.require_fleet_records().is_err() => {}
                 Ok(listing) => {
                     let records = listing.records.into_iter();
                     list.gateways = records

@@ -1,10 +1,11 @@
 //! Answers players who ask where their match runs, from the arbiter. While that is unavailable, they also get
 //! the route that this host knows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::UdpSocket;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use understudy_arbiter::Arbiter;
@@ -62,8 +63,8 @@ pub(crate) async fn run_locator(
 #[derive(Default)]
 struct Lookup {
     record: Option<MatchRecord>,
-    /// Whether any match of that name other than that of `record` was removed, and not lost with other data.
-    is_removal_proven: bool,
+    /// The requested matches of that name that are known to be removed.
+    removed_ids: Vec<MatchId>,
 }
 
 async fn read_record(arbiter: &Arbiter, name: &str, requests: &[QueuedRequest]) -> Lookup {
@@ -72,18 +73,21 @@ async fn read_record(arbiter: &Arbiter, name: &str, requests: &[QueuedRequest]) 
     };
     let record = stored.map(|stored| stored.value);
     let match_id = record.as_ref().map(|record| record.descriptor.id);
-    let is_removal_proven = requests.iter().any(|(request, ..)| Some(request.match_id) != match_id)
-        && arbiter.is_removal_proven::<MatchRecord>(name).await.unwrap_or(false);
-    Lookup { record, is_removal_proven }
+    let missing_ids: HashSet<_> =
+        requests.iter().map(|it| it.0.match_id).filter(|id| Some(*id) != match_id).collect();
+    let proofs = Vec::from_iter(missing_ids.into_iter().map(|id| async move {
+        arbiter.is_removal_proven(id).await.unwrap_or(false).then_some(id)
+    }));
+    Lookup { record, removed_ids: join_all(proofs).await.into_iter().flatten().collect() }
 }
 
 impl Lookup {
     fn create_answer(&self, match_id: MatchId) -> LocateAnswer {
         match self.record.as_ref().filter(|record| record.descriptor.id == match_id) {
             Some(record) => record.into(),
-            None if self.is_removal_proven => LocateAnswer::Ended(ExitStatus::Aborted(
-                "the record of the match has expired".into(),
-            )),
+            None if self.removed_ids.contains(&match_id) => LocateAnswer::Ended(
+                ExitStatus::Aborted("the record of the match has expired".into()),
+            ),
             None => LocateAnswer::ArbiterUnavailable,
         }
     }

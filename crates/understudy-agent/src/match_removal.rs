@@ -1,5 +1,7 @@
 //! Deletes all keys of an ended match from the arbiter.
 
+use std::time::Duration;
+
 use understudy_arbiter::{Arbiter, ArbiterError, Versioned};
 use understudy_matchmaking::{MatchStore, Observation, StoreError};
 use understudy_protocol::ids::MatchId;
@@ -12,12 +14,13 @@ pub(crate) async fn delete_match(
     arbiter: &Arbiter,
     store: &MatchStore,
     record: &Versioned<MatchRecord>,
+    retention: Duration,
 ) -> Result<bool, StoreError> {
     let MatchDescriptor { id, name, .. } = &record.value.descriptor;
     // Nobody can announce the end without the record.
     store.announce_match(name, Observation::default()).await?;
     delete_status(arbiter, *id, name).await?;
-    let is_absent = arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
+    let is_absent = arbiter.remove_match_record(record, retention).await?;
     if let Err(error) = store.delete_obsolete_keys(name).await {
         tracing::warn!(name, %error, "the lifecycle of a removed match remains until the next sweep");
     }

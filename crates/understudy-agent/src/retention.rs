@@ -166,9 +166,10 @@ impl Sweeper {
                 }
                 _ if !is_expired => return Ok(()),
                 Some(record) => {
-                    delete_match(arbiter, &self.host.store, &record).await?;
+                    let retention = self.api.expiry.get_retention(&record.value, []);
+                    delete_match(arbiter, &self.host.store, &record, retention).await?;
                 }
-                None if self.may_have_lost_record(match_id, name).await? => return Ok(()),
+                None if self.may_have_lost_record(match_id).await? => return Ok(()),
                 None => delete_status(arbiter, match_id, name).await?,
             }
         } else if !is_expired {
@@ -194,16 +195,12 @@ impl Sweeper {
     }
 
     /// Returns whether a data loss of the arbiter within the retention time may explain a missing record.
-    async fn may_have_lost_record(
-        &self,
-        match_id: MatchId,
-        name: &str,
-    ) -> Result<bool, ArbiterError> {
+    async fn may_have_lost_record(&self, match_id: MatchId) -> Result<bool, ArbiterError> {
         let arbiter = &self.host.arbiter;
-        Ok(arbiter
-            .find_data_loss_time()
-            .is_some_and(|time| read_wall_time() - time < self.retention)
+        let is_recent = |time| read_wall_time() - time < self.retention;
+        Ok((arbiter.find_data_loss_time().is_some_and(is_recent)
+            || !arbiter.has_complete_records())
             && !self.api.expiry.is_removed(match_id)
-            && !arbiter.is_removal_proven::<MatchRecord>(name).await?)
+            && !arbiter.is_removal_proven(match_id).await?)
     }
 }

@@ -90,6 +90,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
     crate::api::start_api_server(listener, credentials.api_tls, api.clone())
         .context("cannot start the API server")?;
+    tokio::spawn(crate::api::run_recoveries(api.clone()));
     tokio::spawn(crate::api::run_reconciler(api.clone()));
     tokio::spawn(crate::api::run_settlement(api.clone()));
     tokio::spawn(crate::api::run_matchmaking(api.clone(), config.limits.get_retention()));

@@ -9,8 +9,10 @@ use understudy_protocol::records::StoredRecord;
 use crate::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::guard::ClientIdentity;
-use crate::request::{Entry, Outcome};
-use crate::shards::{CreationCondition, Shards, split_revision};
+use crate::request::{Entry, Outcome, Transaction};
+use crate::shards::{
+    Creation, CreationCondition, Shards, decode_pointer, join_revision, split_revision,
+};
 use crate::store::{Call, Queue};
 
 /// The largest encoded record.
@@ -86,6 +88,23 @@ impl Arbiter {
         self.shards.read_key(call, shard_index, &key).await?.as_ref().map(decode_entry).transpose()
     }
 
+    /// Returns the record of `name` if the shard has it, by a read that cannot be stale.
+    pub(crate) async fn read_through_log<T: StoredRecord>(
+        &self,
+        shard_index: u8,
+        name: &str,
+    ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        let (call, key) = (Call::new(Queue::Background), format_checked_key::<T>(name)?);
+        let store = self.shards.get_store(call, shard_index).await?;
+        match store.execute_transaction(call, Transaction::create_logged_read(&key)).await? {
+            Outcome::Read(Some(entry)) if decode_pointer(&entry).is_none() => {
+                let revision = join_revision(shard_index, entry.revision);
+                decode_entry(&Entry { revision, ..entry }).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Stores `record` if the revision of `name` is `expected`, where 0 means absent from all shards.
     /// A new record goes to its [`StoredRecord::get_shard_index`], and stays there.
     ///
@@ -100,7 +119,7 @@ impl Arbiter {
         if !self.is_advisory {
             self.wait_for_loss_detection(expected).await?;
         }
-        self.write_record(name, expected, None, record).await
+        self.write_record(name, expected, Creation::Unconditional, record).await
     }
 
     /// Like [`Self::compare_and_swap`] for a claim that no player waits for. It delays no other claim.
@@ -111,7 +130,9 @@ impl Arbiter {
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
         self.wait_for_loss_detection(expected).await?;
-        self.create_advisory_client().write_record(name, expected, None, record).await
+        self.create_advisory_client()
+            .write_record(name, expected, Creation::Unconditional, record)
+            .await
     }
 
     async fn wait_for_loss_detection(&self, revision: Revision) -> Result<(), ArbiterError> {
@@ -128,15 +149,15 @@ impl Arbiter {
         condition: CreationCondition,
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
-        self.require_complete_records()?;
-        self.write_record(name, Revision(0), Some(condition), record).await
+        self.start_complete_read().await?;
+        self.write_record(name, Revision(0), Creation::Start(condition), record).await
     }
 
     pub(crate) async fn write_record<T: StoredRecord + Clone>(
         &self,
         name: &str,
         expected: Revision,
-        condition: Option<CreationCondition>,
+        purpose: Creation,
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
         let key = format_checked_key::<T>(name)?;
@@ -151,7 +172,7 @@ impl Arbiter {
         let outcome = match expected {
             Revision(0) => {
                 self.shards
-                    .create_key(call, record.get_shard_index(), &key, &value, condition)
+                    .create_key(call, record.get_shard_index(), &key, &value, purpose)
                     .await?
             }
             _ => self.shards.replace_key(call, &key, expected, Some(&value)).await?,

@@ -4,7 +4,6 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinHandle, JoinSet};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
-use understudy_protocol::time::WallTime;
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
@@ -126,7 +125,7 @@ impl Arbiter {
         while let Ok(permit) = sender.reserve().await {
             let limit = remaining_count.min(PAGE_ENTRY_COUNT) as u32;
             let selection = Selection::Entries { limit, changed_since };
-            let page = self.scan_keys(create_scan(&prefix, start, selection)).await?;
+            let page = self.scan_keys(Scan::create_for_prefix(&prefix, start, selection)).await?;
             remaining_count = remaining_count.saturating_sub(page.entries.len());
             let last_entry = page.entries.last().filter(|_| page.has_more && remaining_count > 0);
             let next_start = last_entry.map(|entry| format!("{}\0", entry.key));
@@ -160,30 +159,10 @@ impl Arbiter {
     /// Returns the number of records of type `T`, including any whose creation in another shard than 0
     /// has not finished.
     pub async fn count_records<T: StoredRecord>(&self) -> Result<u64, ArbiterError> {
-        let scan = create_scan(T::KEY_PREFIX, T::KEY_PREFIX.to_owned(), Selection::Count);
+        let scan =
+            Scan::create_for_prefix(T::KEY_PREFIX, T::KEY_PREFIX.to_owned(), Selection::Count);
         Ok(self.scan_keys(scan).await?.key_count)
     }
-
-    /// Makes the records of added shards visible again whose pointers a restore of shard 0 has removed.
-    /// It deletes a visible record that hides a later one, because a restore has undone its removal.
-    pub async fn restore_pointers<T: StoredRecord>(
-        &self,
-        get_creation_time: fn(&T) -> WallTime,
-    ) -> Result<(), ArbiterError> {
-        // The root has up to 16 keys for each one of a page.
-        let selection = Selection::Entries { limit: 512, changed_since: Revision(0) };
-        let find_creation_time =
-            |entry: &Entry| decode_entry(entry).ok().map(|it| get_creation_time(&it.value));
-        let scan = create_scan(T::KEY_PREFIX, T::KEY_PREFIX.to_owned(), selection);
-        self.shards.restore_pointers(scan, find_creation_time).await
-    }
-}
-
-/// Returns a scan from `start` to the last key with `prefix`.
-fn create_scan(prefix: &str, start: String, selection: Selection) -> Scan {
-    let stem = prefix.strip_suffix('/').expect("every prefix ends with a slash");
-    // '0' is the character after '/'.
-    Scan { start, end: format!("{stem}0"), selection }
 }
 
 fn extract_name<T: StoredRecord>(entry: &Entry) -> String {

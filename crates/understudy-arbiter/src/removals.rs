@@ -13,6 +13,7 @@ use understudy_protocol::records::StoredRecord;
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
+use crate::shards::split_revision;
 use crate::store::{Call, Queue, Store};
 
 /// The number of logs over which keys are spread. It is part of the stored format.
@@ -86,15 +87,22 @@ impl Arbiter {
         has_removal_since(&self.shards.root, Call::new(Queue::Reads), &key, generation).await
     }
 
-    /// Returns the revisions of the removed records of `name` that its log still holds.
-    pub(crate) async fn list_removed_revisions<T: StoredRecord>(
+    /// Returns whether the log has the removal of `key` at `revision` or a later one of that shard, or may
+    /// have dropped it.
+    pub(crate) async fn may_have_logged_removal(
         &self,
-        name: &str,
-    ) -> Result<Vec<Revision>, ArbiterError> {
-        let (key_hash, log_name) = locate_key(&format_checked_key::<T>(name)?);
-        let log = self.get_record::<RemovalLog>(&log_name).await?;
-        let removals = log.into_iter().flat_map(|log| log.value.removals);
-        Ok(removals.filter(|(hash, _)| *hash == key_hash).map(|(_, revision)| revision).collect())
+        key: &str,
+        revision: Revision,
+    ) -> Result<bool, ArbiterError> {
+        let (key_hash, log_name) = locate_key(key);
+        let log =
+            self.get_record::<RemovalLog>(&log_name).await?.map(|it| it.value).unwrap_or_default();
+        let is_later = |&(hash, removed): &(u64, Revision)| {
+            hash == key_hash
+                && removed >= revision
+                && split_revision(removed).0 == split_revision(revision).0
+        };
+        Ok(log.generation > log.removals.len() as u64 || log.removals.iter().any(is_later))
     }
 
     /// Returns the highest revision of shard 0 that this client has seen.
@@ -126,12 +134,22 @@ impl Arbiter {
     }
 
     /// Like [`Self::delete_record`], and makes [`Self::create_record`] refuse all earlier generations
-    /// of `name`.
+    /// of `name`. It writes no tombstone; see [`Self::remove_match_record`].
     pub async fn remove_record<T: StoredRecord>(
         &self,
         name: &str,
         expected: Revision,
     ) -> Result<bool, ArbiterError> {
+        self.log_removal::<T>(name, expected).await?;
+        self.delete_record::<T>(name, Some(expected)).await
+    }
+
+    /// Logs that the record of `name` with the revision `expected` is about to be deleted.
+    pub(crate) async fn log_removal<T: StoredRecord>(
+        &self,
+        name: &str,
+        expected: Revision,
+    ) -> Result<(), ArbiterError> {
         let (key_hash, log_name) = locate_key(&format_checked_key::<T>(name)?);
         let advisory_client = self.create_advisory_client();
         let mut stored = advisory_client.get_record::<RemovalLog>(&log_name).await?;
@@ -141,7 +159,7 @@ impl Arbiter {
                 None => (RemovalLog::default(), Revision(0)),
             };
             if log.removals.contains(&(key_hash, expected)) {
-                return self.delete_record::<T>(name, Some(expected)).await;
+                return Ok(());
             }
             log.push_removal((key_hash, expected));
             stored = advisory_client.compare_and_swap(&log_name, log_revision, &log).await?;

@@ -56,6 +56,13 @@ impl Transaction {
         Self { writes: vec![Write::Put { key: key.to_owned(), value }], ..Self::create_read(key) }
     }
 
+    /// Returns a read that etcd orders in its log, as a write whose condition never holds. Some releases answer
+    /// a plain read with stale data after a pause of a member.
+    pub(crate) fn create_logged_read(key: &str) -> Self {
+        let put = Self::create_put(PROBE_KEY, Vec::new());
+        Self { key: key.to_owned(), ..put }.require_revision(PROBE_KEY.into(), Revision(u64::MAX))
+    }
+
     /// Adds the condition that `key` has `revision`.
     pub(crate) fn require_revision(mut self, key: String, revision: Revision) -> Self {
         self.conditions.push(Condition::Equal { key, revision });
@@ -100,6 +107,12 @@ pub(crate) enum Outcome {
     Read(Option<Entry>),
 }
 
+impl Outcome {
+    pub(crate) fn is_written(&self) -> bool {
+        matches!(self, Self::Written(_))
+    }
+}
+
 /// The result of a [`Batch`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct BatchResult {
@@ -115,6 +128,15 @@ pub(crate) struct Scan {
     pub(crate) start: String,
     pub(crate) end: String,
     pub(crate) selection: Selection,
+}
+
+impl Scan {
+    /// Returns a scan from `start` to the last key with `prefix`.
+    pub(crate) fn create_for_prefix(prefix: &str, start: String, selection: Selection) -> Self {
+        let stem = prefix.strip_suffix('/').expect("every prefix ends with a slash");
+        // '0' is the character after '/'.
+        Self { start, end: format!("{stem}0"), selection }
+    }
 }
 
 /// What a [`Scan`] returns.

@@ -172,7 +172,7 @@ impl MatchStore {
         if let Some(earlier) = self.find_allocation(keys).await? {
             return Ok(earlier);
         }
-        self.arbiter.require_complete_records()?;
+        self.arbiter.start_complete_read().await?;
         Err(error)
     }
 

@@ -47,7 +47,7 @@ impl MatchStore {
     /// Returns a number that each later change of the pool `name` exceeds. The pool need not exist.
     pub async fn get_pool_generation(&self, name: &str) -> Result<u64, StoreError> {
         let stored = read_or_default::<PoolRecord>(&self.arbiter, name).await?;
-        self.arbiter.require_complete_records()?;
+        self.arbiter.require_fleet_records()?;
         Ok(stored.value.generation)
     }
 
@@ -129,7 +129,7 @@ impl MatchStore {
     ) -> Result<(), StoreError> {
         loop {
             let stored = read_or_default::<PoolRecord>(&self.arbiter, name).await?;
-            self.arbiter.require_complete_records()?;
+            self.arbiter.require_fleet_records()?;
             let mut next = stored.value.clone();
             change(&mut next)?;
             if next == stored.value {
@@ -171,7 +171,7 @@ impl MatchStore {
     /// Returns the pool `name`.
     pub async fn get_pool(&self, name: &str) -> Result<PoolInfo, StoreError> {
         let (pool, slots) = tokio::try_join!(self.read_live_pool(name), self.list_slots(name))?;
-        self.arbiter.require_complete_records()?;
+        self.arbiter.require_fleet_records()?;
         let pool = pool.ok_or_else(|| create_missing_pool_error(name))?.value;
         Ok(pool.describe_pool(name, &slots, read_wall_time()))
     }
@@ -180,7 +180,7 @@ impl MatchStore {
     pub async fn list_pools(&self) -> Result<Vec<PoolInfo>, StoreError> {
         let mut pools =
             self.arbiter.list_records::<PoolRecord>(ListOptions::default()).await?.records;
-        self.arbiter.require_complete_records()?;
+        self.arbiter.require_fleet_records()?;
         pools.retain(|(_, pool)| pool.value.is_live());
         let describe_pool = |(name, pool): (String, Versioned<PoolRecord>)| async move {
             Ok(pool.value.describe_pool(&name, &self.list_slots(&name).await?, read_wall_time()))

@@ -175,11 +175,12 @@ impl<F: Fleet> Keeper<F> {
         agents: &[AgentId],
     ) -> Result<(Option<PoolInfo>, Duration), StoreError> {
         let arbiter = &self.store.arbiter;
+        let read_at = arbiter.start_complete_read().await?;
         let pool = Arc::new(read_or_default::<PoolRecord>(arbiter, &self.pool).await?);
         let started_at = Instant::now();
         let slots = self.store.list_slots(&self.pool).await?;
         let (duration, now) = (started_at.elapsed(), read_wall_time());
-        arbiter.require_complete_records()?;
+        arbiter.require_complete_records(read_at)?;
         progress.is_dormant = !pool.value.is_live() && slots.is_empty();
         if progress.is_dormant && pool.value.is_expired(now) {
             self.store

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -211,6 +211,7 @@ impl MatchStore {
                 arbiter.get_record::<Announcement>(name)
             )?;
             // The record was created before both, so it is read after them.
+            let read_at = Instant::now();
             let record = arbiter.get_record::<MatchRecord>(name).await?;
             let current_id = record.map(|record| record.value.descriptor.id);
             let lifecycle = lifecycle.filter(|Versioned { value, .. }| {
@@ -219,9 +220,23 @@ impl MatchStore {
                 })
             });
             let announcement = announcement.filter(|it| Some(it.value.id) != current_id);
-            if (lifecycle.is_none() && announcement.is_none())
-                || (current_id.is_none() && !arbiter.is_removal_proven::<MatchRecord>(name).await?)
-            {
+            let ids = [
+                lifecycle.as_ref().map(|it| it.value.match_id),
+                announcement.as_ref().map(|it| Some(it.value.id)),
+            ];
+            // During a recovery, the current match may be an earlier one of the name.
+            let is_replaced =
+                current_id.is_some() && arbiter.require_complete_records(read_at).is_ok();
+            for id in ids.into_iter().flatten().filter(|_| !is_replaced) {
+                let is_removed = match id {
+                    Some(id) => arbiter.is_removal_proven(id).await?,
+                    None => !arbiter.may_lack_records(),
+                };
+                if !is_removed {
+                    return Ok(());
+                }
+            }
+            if lifecycle.is_none() && announcement.is_none() {
                 return Ok(());
             }
             if let Some(lifecycle) = &lifecycle {

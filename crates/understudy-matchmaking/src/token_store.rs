@@ -53,7 +53,7 @@ impl TokenStore {
             }
         }
         // The other agents may not have restored a revocation yet.
-        self.arbiter.require_complete_records()?;
+        self.arbiter.require_fleet_records()?;
         Ok(self.find_known_scope(token))
     }
 
@@ -68,7 +68,7 @@ impl TokenStore {
         change: impl Fn(&mut TokenTable) -> Result<R, ApiError>,
     ) -> Result<R, StoreError> {
         self.exchange_table(|table| {
-            self.arbiter.require_complete_records()?;
+            self.arbiter.require_fleet_records()?;
             Ok(change(table)?)
         })
         .await

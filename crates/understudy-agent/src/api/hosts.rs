@@ -13,7 +13,8 @@ use understudy_core::placement::find_refusal_reason;
 use understudy_operator::api::{ErrorCode, HostInfo, HostState, ReplicaInfo};
 use understudy_operator::client::format_host_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::records::{HostLoad, HostRecord};
+use understudy_protocol::ids::Revision;
+use understudy_protocol::records::HostLoad;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{EmptyBody, IsForwarded, PathName};
@@ -87,7 +88,9 @@ impl ApiState {
     responses((status = OK, description = "All hosts, sorted by name", body = Vec<HostInfo>)),
 )]
 pub(super) async fn list_hosts(State(state): SharedState) -> ApiResult<Json<Vec<HostInfo>>> {
-    Ok(Json(state.describe_hosts(state.read_all_hosts().await?)))
+    let hosts = state.read_all_hosts().await?;
+    state.arbiter.require_fleet_records()?;
+    Ok(Json(state.describe_hosts(hosts)))
 }
 
 /// List the replicas and spares on a host.
@@ -249,6 +252,17 @@ pub(super) async fn remove_host(
     PathName(name): PathName,
     _: EmptyBody,
 ) -> ApiResult<StatusCode> {
+    // A host that has not registered since a data loss has no record.
+    if state.find_host(&name).await?.is_none() {
+        state.arbiter.require_fleet_records()?;
+        if state.find_heard_host(&name).is_none()
+            && state.arbiter.is_host_in_roster(&name).await?
+            && state.arbiter.remove_host_record(&name, Revision(0)).await?
+        {
+            state.request_settlement();
+            return Ok(StatusCode::NO_CONTENT);
+        }
+    }
     let mut host = state.read_host(&name).await?;
     if host.condition == AgentCondition::Expired {
         let is_absent = state.confirm_absence(&host.record.value).await;
@@ -260,7 +274,7 @@ pub(super) async fn remove_host(
         format!("host {name} is running; drain it and stop its agent first")
     } else if host.condition == AgentCondition::Silent {
         format!("host {name} may only be paused; retry when its liveness record has expired")
-    } else if state.arbiter.delete_record::<HostRecord>(&name, Some(host.record.revision)).await? {
+    } else if state.arbiter.remove_host_record(&name, host.record.revision).await? {
         state.request_settlement();
         return Ok(StatusCode::NO_CONTENT);
     } else {

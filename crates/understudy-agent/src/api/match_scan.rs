@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ListOptions, RecordPages, Versioned};
@@ -34,6 +35,7 @@ pub(super) struct MatchBatch {
 /// A read of the matches in a range of names.
 pub(super) struct MatchScan {
     state: Arc<ApiState>,
+    started_at: Instant,
     records: RecordPages<MatchRecord>,
     statuses: JoinCursor<MatchStatus>,
     lifecycles: Option<JoinCursor<Lifecycle>>,
@@ -44,13 +46,14 @@ pub(super) struct MatchScan {
 
 impl MatchScan {
     pub(super) async fn start_scan(state: Arc<ApiState>, options: ListOptions) -> ApiResult<Self> {
+        let started_at = state.arbiter.start_complete_read().await?;
         let records = state.arbiter.start_listing(options.clone());
         let statuses = JoinCursor::new(&state.arbiter, options);
         // The batches arrive in the background, also while failed hosts are probed.
         let Versioned { value: hosts, revision: hosts_revision } =
             state.read_versioned_hosts().await?;
         let hosts = Arc::new(hosts);
-        Ok(Self { state, records, statuses, lifecycles: None, hosts, hosts_revision })
+        Ok(Self { state, started_at, records, statuses, lifecycles: None, hosts, hosts_revision })
     }
 
     /// Like [`Self::start_scan`], and also reads the lifecycles.
@@ -58,6 +61,7 @@ impl MatchScan {
         state: Arc<ApiState>,
         options: ListOptions,
     ) -> ApiResult<Self> {
+        state.arbiter.start_complete_read().await?;
         let lifecycles = Some(JoinCursor::new(&state.arbiter, options.clone()));
         Ok(Self { lifecycles, ..Self::start_scan(state, options).await? })
     }
@@ -70,7 +74,7 @@ impl MatchScan {
     /// Returns the next batch, or `None` at the end of the range.
     pub(super) async fn read_batch(&mut self) -> ApiResult<Option<MatchBatch>> {
         let Some(page) = self.records.receive_page().await? else { return Ok(None) };
-        self.state.arbiter.require_complete_records()?;
+        self.state.arbiter.require_complete_records(self.started_at)?;
         let next_start_after = page.last_name.filter(|_| page.has_more);
         let mut matches = Vec::with_capacity(page.records.len());
         let mut are_hosts_outdated = false;
@@ -100,7 +104,7 @@ impl MatchScan {
     fn is_healthy(&self, stored: &StoredMatch, hosts: &HostTable) -> bool {
         let record = &stored.record.value;
         if record.end.is_some() {
-            return !self.state.needs_settlement(record, hosts);
+            return !self.state.needs_settlement(&stored.record, hosts);
         }
         let mut spare_hosts = stored.status.iter().flat_map(MatchStatus::list_spare_hosts);
         count_members(record, hosts, AgentCondition::Live) == record.list_members().count()
@@ -114,7 +118,7 @@ impl MatchScan {
     ) -> ApiResult<()> {
         let state = &self.state;
         let orphans: Vec<_> =
-            matches.extract_if(.., |it| state.needs_settlement(&it.record.value, hosts)).collect();
+            matches.extract_if(.., |it| state.needs_settlement(&it.record, hosts)).collect();
         if orphans.is_empty() {
             return Ok(());
         }

@@ -19,10 +19,12 @@ mod page_encoder;
 mod pools;
 mod probe_failures;
 mod records;
+mod recovery;
 mod relays;
 mod request_limits;
 mod results;
 mod routes;
+mod saved_records;
 mod scoped_tokens;
 mod server;
 mod settlement;
@@ -51,6 +53,7 @@ use understudy_protocol::token::ClusterKey;
 use self::monitoring::MonitoringSamples;
 pub use self::pools::run_matchmaking;
 use self::probe_failures::ProbeFailures;
+pub use self::recovery::run_recoveries;
 pub use self::relays::run_route_sweeper;
 pub use self::results::run_reconciler;
 use self::scoped_tokens::ScopedTokens;
@@ -82,6 +85,8 @@ pub struct ApiState {
     pub(crate) expiry: ExpiryTracker,
     is_shutting_down: AtomicBool,
     settlement_request: tokio::sync::Notify,
+    /// Whether the arbiter may have records from before a data loss, which no host lets expire or announces.
+    has_restored_records: AtomicBool,
     upgrade_gate: UpgradeGate,
     monitoring_samples: MonitoringSamples,
     /// Keeps a host from exporting or fetching the files of one match twice at a time.
@@ -115,6 +120,7 @@ impl ApiState {
             expiry: ExpiryTracker::new(config.limits.get_retention()),
             is_shutting_down: AtomicBool::new(false),
             settlement_request: tokio::sync::Notify::new(),
+            has_restored_records: AtomicBool::new(false),
             upgrade_gate: UpgradeGate::new(),
             monitoring_samples: MonitoringSamples::default(),
             export_locks: MatchLocks::default(),

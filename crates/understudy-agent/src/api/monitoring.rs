@@ -95,7 +95,10 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
     state.arbiter.check_added_shards().await.map_err(RequestError::from).map_err(hide_cause)?;
-    state.arbiter.require_complete_records()?;
+    if state.arbiter.start_complete_read().await.is_err() {
+        let message = "the arbiter has lost data, and is recovering; `understudy match list` gives the reason";
+        return Err(RequestError::new(ErrorCode::ArbiterUnavailable, message));
+    }
     if state.arbiter.find_data_loss_time().is_some()
         && state.node.list_replicas().await.iter().any(|replica| replica.is_record_lost)
     {

@@ -1,10 +1,13 @@
 //! Reads of match records, and the writes that no member of a match is left to make.
 
+use std::time::Instant;
+
 use futures_util::future::try_join_all;
-use understudy_arbiter::Versioned;
+use understudy_arbiter::{UnreportedMatch, Versioned};
 use understudy_matchmaking::Lifecycle;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
-use understudy_protocol::records::{MatchOutcome, MatchRecord, MatchStatus};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::{MatchDescriptor, MatchOutcome, MatchRecord, MatchStatus};
 use understudy_results::list_holders;
 
 use super::ApiState;
@@ -13,7 +16,7 @@ use super::host_table::{AgentCondition, HostTable};
 use super::state_changes::describe_members;
 use super::summary::{can_continue, derive_state, find_best_condition, summarize_match};
 use crate::clock::read_wall_time;
-use crate::match_removal::delete_match;
+use crate::match_removal::{delete_match, delete_status};
 
 /// The records of one match.
 #[derive(Clone)]
@@ -86,12 +89,16 @@ impl ApiState {
         let has_expected_id = |view: &MatchView| {
             expected_id.is_none_or(|id| id == view.get_record().descriptor.id.to_string())
         };
-        if let Some(view) = self.find_match(name).await?.filter(has_expected_id) {
+        let id = expected_id.and_then(|id| u64::from_str_radix(id, 16).ok()).map(MatchId);
+        if let Some(view) = self.find_match_with_id(name, id).await?.filter(has_expected_id) {
             return Ok(view);
         }
+        let is_removed = match id {
+            Some(id) => self.arbiter.is_removal_proven(id).await?,
+            None => !self.arbiter.may_lack_records(),
+        };
         let mut message = format!("match {name} does not exist");
-        if !self.arbiter.is_removal_proven::<MatchRecord>(name).await? {
-            self.arbiter.require_complete_records()?;
+        if !is_removed {
             message += ", or the arbiter has lost its record and none of its hosts has restored it";
         }
         Err(RequestError::new(ErrorCode::NotFound, message))
@@ -103,28 +110,87 @@ impl ApiState {
         self.read_match(name, view.create_query().id.as_deref()).await
     }
 
+    /// Returns the match `name`. It fails while the recovery from a data loss may still change the answer.
     pub(super) async fn find_match(&self, name: &str) -> ApiResult<Option<MatchView>> {
-        let (record, status) =
-            tokio::try_join!(self.arbiter.get_record(name), self.arbiter.get_record(name))?;
+        self.find_match_with_id(name, None).await
+    }
+
+    /// Like [`Self::find_match`] for a caller that only needs the right answer about the match `id`.
+    async fn find_match_with_id(
+        &self,
+        name: &str,
+        id: Option<MatchId>,
+    ) -> ApiResult<Option<MatchView>> {
+        let (arbiter, read_at) = (&self.arbiter, Instant::now());
+        let read_records =
+            || async { tokio::try_join!(arbiter.get_record(name), arbiter.get_record(name)) };
+        let (mut record, mut status) = read_records().await?;
+        if !self.is_final_answer(record.as_ref(), id, read_at).await? {
+            let read_at = arbiter.start_complete_read().await?;
+            (record, status) = read_records().await?;
+            arbiter.require_complete_records(read_at)?;
+        }
         let Some(record) = record else { return Ok(None) };
         let stored = StoredMatch::new(record, status);
-        let hosts = self.read_match_hosts(&stored.record.value, stored.status.as_ref()).await?;
+        let record = &stored.record.value;
+        let hosts = self.read_match_hosts(record, stored.status.as_ref()).await?;
+        if record.end.is_none() && derive_state(record, &hosts) == MatchState::Lost {
+            // Its hosts may not have registered again yet.
+            arbiter.require_fleet_records()?;
+        }
         let stored = self.settle_orphan(stored, &hosts).await?;
         Ok(stored.map(|stored| MatchView { stored, hosts }))
     }
 
+    /// Returns whether no restoration can replace `record`, which a read that began at `read_at` has found.
+    /// Until its shard is complete, an ended or unverified record may be that of an earlier match of the name,
+    /// and an unverified one may have an end.
+    async fn is_final_answer(
+        &self,
+        record: Option<&Versioned<MatchRecord>>,
+        id: Option<MatchId>,
+        read_at: Instant,
+    ) -> ApiResult<bool> {
+        let arbiter = &self.arbiter;
+        Ok(match (record, id) {
+            _ if arbiter.require_complete_records(read_at).is_ok() => true,
+            (Some(it), _) if arbiter.was_shard_complete(it.revision, read_at) => true,
+            (Some(it), Some(id)) if it.value.descriptor.id == id => !it.value.is_unverified,
+            (Some(it), None) => it.value.is_active(),
+            (_, Some(id)) => arbiter.is_removal_proven(id).await?,
+            (None, None) => false,
+        })
+    }
+
     /// Returns whether a write is due that only a member would otherwise make, and none can.
-    pub(super) fn needs_settlement(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
-        let best_condition = find_best_condition(record, hosts);
+    pub(super) fn needs_settlement(
+        &self,
+        stored: &Versioned<MatchRecord>,
+        hosts: &HostTable,
+    ) -> bool {
+        let record = &stored.value;
         match &record.end {
-            None => !can_continue(record, hosts, AgentCondition::Expired) && !record.is_unverified,
+            None if record.is_unverified => self.judge_unreported_match(stored, hosts).is_some(),
+            None => !can_continue(record, hosts, AgentCondition::Expired),
             Some(end) => {
                 let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
                 let holders = holders.map(|host| &host.record.value);
-                (best_condition >= AgentCondition::Expired || end.outcome == MatchOutcome::Lost)
+                // The holders may have deleted their results among the lost writes.
+                (find_best_condition(record, hosts) >= AgentCondition::Expired
+                    || end.outcome == MatchOutcome::Lost
+                    || self.arbiter.predates_data_loss(stored.revision))
                     && self.expiry.is_past_retention(record, holders)
             }
         }
+    }
+
+    fn judge_unreported_match(
+        &self,
+        stored: &Versioned<MatchRecord>,
+        hosts: &HostTable,
+    ) -> Option<UnreportedMatch> {
+        let has_running_agent = find_best_condition(&stored.value, hosts) == AgentCondition::Live;
+        self.arbiter.judge_unreported_match(stored, has_running_agent)
     }
 
     /// Records the loss of a match that no remaining member can continue, or deletes such a match
@@ -136,7 +202,7 @@ impl ApiState {
     ) -> ApiResult<Option<StoredMatch>> {
         let record = &stored.record.value;
         // etcd refuses the write under that alarm, which must not fail the read that has caused it.
-        if !self.needs_settlement(record, hosts) || self.arbiter.has_space_alarm() {
+        if !self.needs_settlement(&stored.record, hosts) || self.arbiter.has_space_alarm() {
             return Ok(Some(stored));
         }
         if record.end.is_some() {
@@ -145,8 +211,16 @@ impl ApiState {
                 && self.delete_match(&stored.record).await?;
             return Ok((!is_deleted).then_some(stored));
         }
-        let replaced_hosts = (record.list_members().map(|member| &member.host))
-            .filter(|host| hosts.get_condition(host) == AgentCondition::Replaced);
+        if self.judge_unreported_match(&stored.record, hosts) == Some(UnreportedMatch::Expired) {
+            let MatchDescriptor { id, name, .. } = &record.descriptor;
+            delete_status(&self.arbiter, *id, name).await?;
+            let delete =
+                self.arbiter.delete_record::<MatchRecord>(name, Some(stored.record.revision));
+            return Ok((!delete.await?).then_some(stored));
+        }
+        let replaced_hosts = (record.list_members().map(|member| &member.host)).filter(|host| {
+            record.is_active() && hosts.get_condition(host) == AgentCondition::Replaced
+        });
         let checks = Vec::from_iter(replaced_hosts.map(|it| self.arbiter.is_agent_replaced(it)));
         if try_join_all(checks).await?.contains(&false) {
             return Ok(Some(stored));
@@ -158,7 +232,7 @@ impl ApiState {
         Ok(current.map(|record| StoredMatch { record, status, lifecycle: stored.lifecycle }))
     }
 
-    /// Records that the match is lost, unless `record`, which is verified, has changed. Returns what is
+    /// Records that the match is lost, unless `record` has changed. Returns what is
     /// stored afterwards.
     pub(super) async fn record_loss(
         &self,
@@ -180,6 +254,7 @@ impl ApiState {
 
     /// Deletes `record` and its status, unless it has changed. Returns whether it is absent.
     pub(super) async fn delete_match(&self, record: &Versioned<MatchRecord>) -> ApiResult<bool> {
-        Ok(delete_match(&self.arbiter, self.get_store(), record).await?)
+        let retention = self.expiry.get_retention(&record.value, []);
+        Ok(delete_match(&self.arbiter, self.get_store(), record, retention).await?)
     }
 }

@@ -2,6 +2,7 @@
 //! and counts the losses that are not final yet.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -9,7 +10,6 @@ use understudy_arbiter::ListOptions;
 use understudy_core::detector::PeerHealth;
 use understudy_matchmaking::Observation;
 use understudy_operator::api::MatchState;
-use understudy_protocol::records::MatchRecord;
 
 use super::ApiState;
 use super::error::ApiResult;
@@ -34,6 +34,11 @@ impl ApiState {
         self.settlement_request.notify_one();
     }
 
+    /// Makes the first agent of this class scan until no record is unverified or from before a data loss.
+    pub(super) fn request_periodic_scans(&self) {
+        self.has_restored_records.store(true, Ordering::Relaxed);
+    }
+
     /// Returns whether this agent has the lowest id among the operational ones of its class.
     pub(super) fn is_first_agent_of_class(&self) -> bool {
         let membership = self.node.get_membership();
@@ -49,10 +54,12 @@ impl ApiState {
         MIN_SCAN_TIMEOUT.max(SCAN_TIMEOUT_PER_HOST * host_count as u32)
     }
 
-    /// Returns whether a host is down, and this agent is the first of its class.
-    fn should_count_losses(&self) -> bool {
+    /// Returns whether a host is down or restored records remain, and this agent is the first of its class.
+    fn should_scan_matches(&self) -> bool {
         let hosts = self.node.get_membership().list_hosts();
-        hosts.iter().any(|host| host.health == PeerHealth::Failed) && self.is_first_agent_of_class()
+        (self.has_restored_records.load(Ordering::Relaxed)
+            || hosts.iter().any(|host| host.health == PeerHealth::Failed))
+            && self.is_first_agent_of_class()
     }
 }
 
@@ -61,12 +68,16 @@ impl ApiState {
 async fn scan_matches(state: &Arc<ApiState>) -> ApiResult<usize> {
     let mut scan = MatchScan::start_scan(state.clone(), ListOptions::default()).await?;
     let (store, mut loss_count) = (state.get_store(), 0);
+    let mut has_restored_record = false;
     let announcements = store.list_announcements().await?;
     while let Some(batch) = scan.read_batch().await? {
         let mut due_matches = Vec::new();
         for StoredMatch { record, status, .. } in &batch.matches {
             let is_lost = derive_state(&record.value, &batch.hosts) == MatchState::Lost
                 && record.value.end.is_none();
+            // `accept-records` announces no loss that it records.
+            has_restored_record |=
+                record.value.is_unverified || state.arbiter.predates_data_loss(record.revision);
             loss_count += usize::from(is_lost);
             let observation = Observation {
                 listening_id: status.as_ref().filter(|it| it.has_listened).map(|it| it.id),
@@ -79,13 +90,14 @@ async fn scan_matches(state: &Arc<ApiState>) -> ApiResult<usize> {
         let results = stream::iter(due_matches).buffer_unordered(MAX_CONCURRENT_WRITE_COUNT);
         results.try_collect::<Vec<_>>().await?;
     }
+    state.has_restored_records.store(has_restored_record, Ordering::Relaxed);
     Ok(loss_count)
 }
 
 async fn count_unrecorded_losses(state: &Arc<ApiState>) {
     loop {
         tokio::time::sleep(LOSS_SCAN_INTERVAL).await;
-        match if state.should_count_losses() { scan_matches(state).await } else { Ok(0) } {
+        match if state.should_scan_matches() { scan_matches(state).await } else { Ok(0) } {
             Ok(match_count) => state.metrics.set_unrecorded_losses(match_count),
             Err(error) => tracing::warn!(error = %error.0, "cannot count the lost matches"),
         }
@@ -97,10 +109,11 @@ pub async fn restore_match_pointers(state: Arc<ApiState>) {
     let arbiter = state.arbiter.create_advisory_client();
     let restore_pointers = async || {
         arbiter.assign_root_identity().await?;
-        if arbiter.list_shards().await?.len() <= 1 {
+        // A recovery includes this scan.
+        if arbiter.list_shards().await?.len() <= 1 || arbiter.find_recovery(0).is_some() {
             return Ok(());
         }
-        let scan = arbiter.restore_pointers(|it: &MatchRecord| it.descriptor.created_at);
+        let scan = arbiter.restore_pointers();
         arbiter.run_shared_scan("pointers", state.get_scan_timeout(), scan).await
     };
     while let Err(error) = restore_pointers().await {

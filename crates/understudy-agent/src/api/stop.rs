@@ -166,6 +166,11 @@ async fn abort_match(
                 }
                 continue;
             }
+            Ok(false) if state.arbiter.may_lack_records() => {
+                "the arbiter has lost data, and its hosts have not registered since; \
+                 `understudy host remove` declares one dead"
+                    .into()
+            }
             Ok(false) => "its hosts run, but cannot reach the arbiter".into(),
             Err(RequestError(error)) => {
                 if let Some(command) = pending_signal
@@ -190,12 +195,15 @@ async fn abort_match(
     Ok(view)
 }
 
-/// Returns whether each member whose liveness record has expired has been absent for 10 s, and still is.
+/// Returns whether each member whose liveness record has expired has been absent for 10 s, and still is,
+/// and each one without a host record is known to be gone.
 async fn confirm_loss(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
     let record = view.get_record();
     let confirm_absence = async |Member { host, .. }: &Member| {
-        if view.hosts.get_condition(host) != AgentCondition::Expired {
-            return Ok(true);
+        match view.hosts.get_condition(host) {
+            AgentCondition::Expired => {}
+            AgentCondition::Replaced => return Ok(state.arbiter.is_agent_replaced(host).await?),
+            AgentCondition::Live | AgentCondition::Silent => return Ok(true),
         }
         let is_absent = state.confirm_absence(&view.hosts.0[&host.name].record.value).await;
         let current_hosts = state.read_match_hosts(record, None).await?;

@@ -48,6 +48,7 @@ impl ApiState {
     }
 
     async fn read_member_pairs(&self) -> ApiResult<MemberPairs> {
+        let read_at = self.arbiter.start_complete_read().await?;
         let mut pages = self.arbiter.start_listing::<MatchRecord>(ListOptions::default());
         let mut pairs = MemberPairs::new();
         while let Some(page) = pages.receive_page().await? {
@@ -58,7 +59,7 @@ impl ApiState {
                 *largest_bytes = record.descriptor.memory_request_bytes.max(*largest_bytes);
             }
         }
-        self.arbiter.require_complete_records()?;
+        self.arbiter.require_complete_records(read_at)?;
         Ok(pairs)
     }
 }

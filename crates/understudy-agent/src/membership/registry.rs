@@ -279,6 +279,6 @@ impl HostListFollower {
 
     /// Returns whether the hosts that this agent knows are more complete than the records after a data loss.
     fn should_keep_hosts(&self) -> bool {
-        self.has_joined && self.arbiter.require_complete_records().is_err()
+        self.has_joined && self.arbiter.require_fleet_records().is_err()
     }
 }

@@ -1,52 +1,57 @@
-//! Restores what this host knows after the arbiter has lost data.
+//! What the members on this host contribute after the arbiter has lost data.
 
 use std::time::Duration;
 
-use understudy_arbiter::{Arbiter, ArbiterError};
+use futures_util::{StreamExt, stream};
+use understudy_core::replica::{Replica, Role};
 use understudy_protocol::records::MatchRecord;
 
 use super::Node;
+use crate::mailbox::{SlotView, collect_from_replicas};
 
-/// The time between the reads of the replicas of a host. All hosts must finish within
-/// [`understudy_arbiter::RESTORATION_DURATION`].
+/// The time between the reads of the replicas of a host.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(2);
 
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_POINTER_COUNT: usize = 256;
 
-impl Node {
-    /// Reacts to each data loss. It never returns.
-    pub(super) async fn recover_from_data_losses(self) {
-        let arbiter = self.host.arbiter.create_advisory_client();
-        let mut losses = arbiter.subscribe_to_data_losses();
-        let verify_replicas = || self.verify_records(|_| true, VERIFICATION_INTERVAL);
-        let mut has_failed = false;
-        while has_failed || losses.changed().await.is_ok() {
-            losses.mark_unchanged();
-            self.host.membership.renew_registration();
-            // The reconciler restores the records of ended matches.
-            let results = self.get_results();
-            results
-                .store
-                .list_copies()
-                .iter()
-                .for_each(|copy| results.request_reconciliation(copy.get_id()));
-            let ((), result) = tokio::join!(verify_replicas(), restore_shards(&arbiter));
-            has_failed = result.is_err();
-            match result {
-                // A primary can store its status only once the pointer to its record exists.
-                Ok(()) => verify_replicas().await,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot restore the arbiter shards; retrying");
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-            }
-        }
-    }
+/// The latest record that a member knows.
+pub(crate) struct MemberRecord {
+    pub record: MatchRecord,
+    /// Whether it is the primary, or may have to replace that.
+    is_responsible: bool,
 }
 
-/// Makes shard 0 list the other shards, and point to their matches.
-async fn restore_shards(arbiter: &Arbiter) -> Result<(), ArbiterError> {
-    arbiter.restore_shard_table().await?;
-    arbiter.assign_root_identity().await?;
-    arbiter.restore_pointers(|record: &MatchRecord| record.descriptor.created_at).await
+impl Node {
+    /// Returns the records of the members on this host whose matches have been stored.
+    pub(crate) async fn list_member_records(&self) -> Vec<MemberRecord> {
+        let describe_member = |SlotView { replica, .. }: &SlotView<'_>| {
+            let record = replica.get_record().filter(|_| replica.get_role() != Role::Learner)?;
+            let is_responsible = replica.get_role() == Role::Primary || !replica.is_protected();
+            Some(MemberRecord { record: record.clone(), is_responsible })
+        };
+        let members = collect_from_replicas(&self.host.mailboxes, describe_member).await;
+        members.into_iter().flatten().collect()
+    }
+
+    /// Makes each replica of a shard read its record, and restore it if it is lost.
+    pub(crate) async fn verify_shard_records(&self, shard_index: u8) {
+        let is_selected = move |it: &Replica| it.get_descriptor().arbiter_shard == shard_index;
+        self.verify_records(is_selected, VERIFICATION_INTERVAL).await;
+    }
+
+    /// Makes shard 0 point to the running matches of other shards, so that players find them at once. The scan
+    /// of each shard makes up for a failure.
+    pub(crate) async fn restore_member_pointers(&self) {
+        let mut members = self.list_member_records().await;
+        members.retain(|it| it.is_responsible && it.record.descriptor.arbiter_shard != 0);
+        let restorations = Vec::from_iter(members.iter().map(|it| async {
+            let descriptor = &it.record.descriptor;
+            _ = self.host.arbiter.restore_pointer(descriptor.arbiter_shard, &descriptor.name).await;
+        }));
+        stream::iter(restorations).buffer_unordered(MAX_CONCURRENT_POINTER_COUNT).count().await;
+        // A primary can store its status only once the pointer to its record exists.
+        let is_selected =
+            |it: &Replica| it.get_role() == Role::Primary && it.get_descriptor().arbiter_shard != 0;
+        self.verify_records(is_selected, VERIFICATION_INTERVAL).await;
+    }
 }

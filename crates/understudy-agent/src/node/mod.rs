@@ -271,15 +271,20 @@ impl Node {
             self.host.membership.wait_for_lost_registration().await;
             for delay in [Duration::ZERO, LOSS_RECORDING_DELAY] {
                 tokio::time::sleep(delay).await;
-                self.verify_records(|role| role == Role::Primary, VERIFICATION_INTERVAL).await;
+                let is_primary = |replica: &Replica| replica.get_role() == Role::Primary;
+                self.verify_records(is_primary, VERIFICATION_INTERVAL).await;
             }
         }
     }
 
-    /// Makes each replica whose role `is_selected` read its record, one every `interval`.
-    async fn verify_records(&self, is_selected: fn(Role) -> bool, interval: Duration) {
+    /// Makes each replica that `is_selected` read its record, one every `interval`.
+    async fn verify_records(
+        &self,
+        is_selected: impl Fn(&Replica) -> bool + Copy + Send + Sync + 'static,
+        interval: Duration,
+    ) {
         let identify_replica = move |SlotView { replica, .. }: &SlotView<'_>| {
-            is_selected(replica.get_role()).then(|| (replica.get_descriptor().id, replica.get_id()))
+            is_selected(replica).then(|| (replica.get_descriptor().id, replica.get_id()))
         };
         let replicas = collect_from_replicas(&self.host.mailboxes, identify_replica).await;
         for (match_id, replica) in replicas.into_iter().flatten() {

@@ -261,7 +261,6 @@ impl Node {
         tokio::spawn(node.clone().evict_second_spares());
         tokio::spawn(node.clone().monitor_disk_space());
         tokio::spawn(node.clone().verify_records_after_removal());
-        tokio::spawn(node.clone().recover_from_data_losses());
         tokio::spawn(node.clone().watch_peers_of_paused_members());
         Ok(node)
     }

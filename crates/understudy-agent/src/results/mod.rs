@@ -4,6 +4,7 @@
 mod archive_sink;
 mod final_files;
 mod live_files;
+mod saved_record;
 #[cfg(test)]
 mod tests;
 
@@ -21,13 +22,13 @@ use tokio::sync::{Notify, Semaphore};
 use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::validate_name;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::MatchRecord;
 use understudy_results::{MatchCopy, Store, Stream};
 use understudy_supervisor::Progress;
 
 pub(crate) use self::archive_sink::ArchiveSink;
 pub(crate) use self::final_files::{FinalExports, Frames};
 pub(crate) use self::live_files::{ArchiveOutput, export_copied_files, export_through_memory};
+pub(crate) use self::saved_record::SavedRecord;
 use crate::disk::{FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress};
 
 /// The bound on the threads that write results. A further operation waits, and fails after its timeout.
@@ -57,7 +58,7 @@ pub(crate) struct LocalResults {
     /// The matches whose results the reconciler has not found whole since the latest request.
     pub unsettled_ids: Mutex<HashSet<MatchId>>,
     /// The end records of former members, until their copies have them. The arbiter may lose them at any time.
-    pub unwritten_ends: Mutex<HashMap<MatchId, MatchRecord>>,
+    pub unwritten_ends: Mutex<HashMap<MatchId, SavedRecord>>,
     /// When each host has last failed to take a copy. It has at most one entry for each host.
     pub copy_failure_times: Mutex<HashMap<String, Instant>>,
 }

@@ -24,6 +24,7 @@ use crate::host::Host;
 use crate::mailbox::{DepartureWaiter, SlotView, StartReply};
 use crate::match_files::MatchFiles;
 use crate::membership::WatchGuard;
+use crate::results::SavedRecord;
 use crate::sdk_mirror::SdkMirror;
 use crate::spare_pool::HostedProcess;
 use crate::status_publisher::StatusPublisher;
@@ -401,7 +402,8 @@ impl Slot {
             }
             Completion::MatchOver => {
                 if let Some(record) = self.replica.get_record().filter(|it| it.end.is_some()) {
-                    host.results.unwritten_ends.lock().insert(descriptor.id, record.clone());
+                    let saved = SavedRecord::new(record.clone(), self.replica.get_known_revision());
+                    host.results.unwritten_ends.lock().insert(descriptor.id, saved);
                 }
                 host.results.request_reconciliation(descriptor.id);
                 host.announce_end(&descriptor, self.replica.has_recorded_end());

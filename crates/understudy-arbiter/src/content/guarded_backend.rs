@@ -3,11 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
-use super::{Content, ContentRecord, ContentTracker};
+use super::{COMPLETION_KEY, Content, ContentRecord, ContentTracker};
 use crate::backend::Backend;
 use crate::guard::CONTENT_KEY;
 use crate::request::{
@@ -86,9 +87,22 @@ impl GuardedBackend {
                     content.store_revision.fetch_max(revision.0, Ordering::AcqRel);
                     return Ok((content, result));
                 }
+                if self.is_content_intact(&content, reached_revision).await {
+                    continue;
+                }
             }
             self.replace_content(content.as_deref()).await?;
         }
+    }
+
+    /// Repeats a failed test of `content` in a write, since the first answer may have been a stale read.
+    async fn is_content_intact(&self, content: &Content, reached_revision: u64) -> bool {
+        let transactions = vec![Transaction::create_logged_read(CONTENT_KEY)];
+        let batch = Batch { transactions, time_to_live: None };
+        // The write of the witness takes one revision.
+        let least_revision = reached_revision + u64::from(self.tracker.has_witness());
+        let result = self.backend.execute_batch(batch, Some(&content.guard)).await;
+        matches!(result, Ok(Some(result)) if result.revision.0 >= least_revision)
     }
 
     /// Finds or creates the content that follows `failed`, or the first one of this client.
@@ -102,6 +116,13 @@ impl GuardedBackend {
             self.backend.forget_history();
         }
         let content = self.settle_content(failed.map(Content::get_observed_revision)).await?;
+        if content.get_loss_time().is_some()
+            && let (Outcome::Read(Some(mut marker)), _) =
+                self.execute_unguarded(Transaction::create_read(COMPLETION_KEY)).await?
+        {
+            content.decode_entry(&mut marker);
+            content.record_completion(&marker, failed.map(|_| Instant::now()));
+        }
         if let Some(identity) = &tracker.identity {
             let key = identity.format_fleet_key();
             // A refusal, such as under the alarm NOSPACE, must not fail reads.

@@ -15,8 +15,8 @@
 mod guarded_backend;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock};
-use std::time::SystemTime;
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -57,12 +57,30 @@ impl ContentRecord {
     }
 }
 
+/// The key of the marker with which a recovery ends; see [`crate::recovery`].
+pub(crate) const COMPLETION_KEY: &str = "recovery/complete";
+
+/// The value of [`COMPLETION_KEY`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CompletionRecord {
+    pub unreported_host_count: usize,
+}
+
+impl StoredRecord for CompletionRecord {
+    const KEY_PREFIX: &'static str = COMPLETION_KEY;
+}
+
 /// One history of a store, within which no write is lost.
 pub(crate) struct Content {
     record: ContentRecord,
     guard: Guard,
     /// The highest revision of the store in any response, without the base.
     store_revision: AtomicU64,
+    loaded_at: Instant,
+    /// The marker, and when this client learned of it, unless that was before its first request.
+    completion: OnceLock<(CompletionRecord, Option<Instant>)>,
+    /// What the recovery waits for, according to this client.
+    pending_work: Mutex<Option<String>>,
 }
 
 impl Content {
@@ -73,7 +91,56 @@ impl Content {
             witness_key,
             witness_revision: AtomicU64::new(0),
         };
-        Self { record, guard, store_revision: AtomicU64::new(stored.revision.0) }
+        Self {
+            record,
+            guard,
+            store_revision: AtomicU64::new(stored.revision.0),
+            loaded_at: Instant::now(),
+            completion: OnceLock::new(),
+            pending_work: Mutex::default(),
+        }
+    }
+
+    /// Returns the time since this client has learned of this content.
+    pub(crate) fn get_age(&self) -> Duration {
+        self.loaded_at.elapsed()
+    }
+
+    /// Notes the entry of [`COMPLETION_KEY`], unless it is from an earlier content.
+    pub(crate) fn record_completion(&self, marker: &Entry, learned_at: Option<Instant>) {
+        if marker.revision > self.get_loss_revision()
+            && let Ok(record) = CompletionRecord::decode_record(&marker.value)
+        {
+            self.completion.get_or_init(|| (record, learned_at));
+        }
+    }
+
+    /// Returns whether this client knows that no record is missing.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.record.lost_at.is_none() || self.completion.get().is_some()
+    }
+
+    pub(crate) fn was_complete_at(&self, time: Instant) -> bool {
+        self.record.lost_at.is_none()
+            || self.completion.get().is_some_and(|(_, learned_at)| *learned_at <= Some(time))
+    }
+
+    /// Returns whether a recovery has overlapped the life of this client.
+    pub(crate) fn has_recovery(&self) -> bool {
+        self.record.lost_at.is_some()
+            && self.completion.get().is_none_or(|(_, learned_at)| learned_at.is_some())
+    }
+
+    pub(crate) fn count_unreported_hosts(&self) -> Option<usize> {
+        self.completion.get().map(|(record, _)| record.unreported_host_count)
+    }
+
+    pub(crate) fn set_pending_work(&self, description: String) {
+        *self.pending_work.lock().unwrap() = Some(description);
+    }
+
+    pub(crate) fn describe_pending_work(&self) -> Option<String> {
+        self.pending_work.lock().unwrap().clone()
     }
 
     pub(crate) fn get_loss_time(&self) -> Option<WallTime> {

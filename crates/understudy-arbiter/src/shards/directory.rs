@@ -9,13 +9,14 @@
 //!   absent, and then changes the pointer unless it was written again.
 //!
 //! So a creator that is paused between its two writes cannot finish after it has lost the pointer.
-//! A pointer without a record means that the key is absent. A listing deletes it. Only a restore of the root
+//! A pointer without a record means that the key is absent, and a listing deletes it, unless its shard is
+//! recovering from a data loss: it then leads each client to that shard. Only a restore
 //! leaves a record without a pointer; see [`crate::Arbiter::restore_pointers`].
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::time::Instant;
 
-use understudy_protocol::ids::Revision;
-use understudy_protocol::time::WallTime;
+use understudy_protocol::ids::{MatchId, Revision};
 
 use super::{Shards, join_revision, split_revision};
 use crate::error::ArbiterError;
@@ -23,6 +24,7 @@ use crate::guard::CONTENT_KEY;
 use crate::removals::has_removal_since;
 use crate::request::{Condition, Entry, Outcome, Scan, Selection};
 use crate::store::{Call, Queue, create_write};
+use crate::tombstones::format_tombstone_key;
 
 /// The text of a pointer around its shard index. A release without shards reports the version.
 const POINTER_PREFIX: &str = r#"{"version":2,"value":{"shard_index":"#;
@@ -40,12 +42,25 @@ pub struct CreationCondition {
     pub shard_revision: Revision,
 }
 
-fn encode_pointer(shard_index: u8) -> Vec<u8> {
+/// The purpose of a creation, with its conditions.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Creation {
+    Unconditional,
+    /// A new match. Its name must be free in a complete arbiter.
+    Start(CreationCondition),
+    /// The match `id` must have no tombstone, and its shard no data loss after `shard_revision`.
+    Restoration {
+        id: MatchId,
+        shard_revision: Revision,
+    },
+}
+
+pub(crate) fn encode_pointer(shard_index: u8) -> Vec<u8> {
     format!("{POINTER_PREFIX}{shard_index}{POINTER_SUFFIX}").into_bytes()
 }
 
 /// Returns the shard index, if `entry` is a pointer.
-fn decode_pointer(entry: &Entry) -> Option<u8> {
+pub(crate) fn decode_pointer(entry: &Entry) -> Option<u8> {
     let digits = entry.value.strip_prefix(POINTER_PREFIX.as_bytes())?;
     str::from_utf8(digits).ok()?.strip_suffix(POINTER_SUFFIX)?.parse().ok()
 }
@@ -89,38 +104,52 @@ impl Shards {
         }
     }
 
-    /// Puts `value` in a shard, unless any shard holds `key`, or `condition` fails.
+    /// Puts `value` in a shard, unless any shard holds `key`, or a condition of `purpose` fails.
     pub(crate) async fn create_key(
         &self,
         call: Call,
         shard_index: u8,
         key: &str,
         value: &[u8],
-        condition: Option<CreationCondition>,
+        purpose: Creation,
     ) -> Result<Outcome, ArbiterError> {
         let store = self.get_store(call, shard_index).await?;
         let pointer = encode_pointer(shard_index);
         let root_value = if shard_index == 0 { value } else { &pointer };
-        let mut expected = Revision(0);
+        let (mut expected, started_at, mut is_repeated) = (Revision(0), Instant::now(), false);
+        // The key of a later content has a later revision.
+        let require_content = |revision| Condition::AtMost { key: CONTENT_KEY.into(), revision };
         loop {
             let observed = store.get_observed_revision();
             // A removal that the log does not show yet deletes after this revision, which fails the write.
             let root_revision = self.root.get_observed_revision();
             let mut creation = create_write(key, Some(Revision(0)), observed, Some(value));
             let mut root_write = create_write(key, Some(expected), root_revision, Some(root_value));
-            if let Some(CreationCondition { generation, shard_revision }) = condition {
-                let revision = split_revision(shard_revision).1;
-                if store.find_content().is_some_and(|it| !it.contains_revision(revision))
-                    || has_removal_since(&self.root, call, key, generation).await?
-                {
-                    return Ok(Outcome::Read(self.read_key(call, 0, key).await?));
+            let mut record_conditions = Vec::new();
+            let (shard_revision, is_removed) = match purpose {
+                Creation::Unconditional => (None, false),
+                Creation::Start(CreationCondition { generation, shard_revision }) => {
+                    let is_removed = has_removal_since(&self.root, call, key, generation).await?;
+                    self.require_complete_records(started_at)?;
+                    root_write.conditions.push(require_content(root_revision));
+                    (Some(shard_revision), is_removed)
                 }
-                // The key of a later content has a later revision.
-                let record_write = if shard_index == 0 { &mut root_write } else { &mut creation };
-                record_write
-                    .conditions
-                    .push(Condition::AtMost { key: CONTENT_KEY.into(), revision });
+                Creation::Restoration { id, shard_revision } => {
+                    let key = format_tombstone_key(id);
+                    let is_removed = is_repeated && store.read_key(call, &key).await?.is_some();
+                    record_conditions.push(Condition::Equal { key, revision: Revision(0) });
+                    (Some(shard_revision), is_removed)
+                }
+            };
+            let shard_revision = shard_revision.map(|revision| split_revision(revision).1);
+            let content = store.find_content().zip(shard_revision);
+            if is_removed || content.is_some_and(|(it, revision)| !it.contains_revision(revision)) {
+                return Ok(Outcome::Read(self.read_key(call, 0, key).await?));
             }
+            record_conditions.extend(shard_revision.map(require_content));
+            let record_write = if shard_index == 0 { &mut root_write } else { &mut creation };
+            record_write.conditions.append(&mut record_conditions);
+            is_repeated = true;
             expected = match self.root.execute_transaction(call, root_write).await? {
                 written @ Outcome::Written(_) if shard_index == 0 => return Ok(written),
                 Outcome::Written(revision) => {
@@ -152,71 +181,13 @@ impl Shards {
         Ok(is_absent)
     }
 
-    /// Writes a pointer for each key in `scan` that an added shard has without one.
-    pub(crate) async fn restore_pointers(
-        &self,
-        scan: Scan,
-        find_creation_time: impl Fn(&Entry) -> Option<WallTime>,
-    ) -> Result<(), ArbiterError> {
-        self.update_stores(Call::new(Queue::Advisory), |_| true).await?;
-        let stores = self.stores.borrow().clone();
-        for (shard_index, store) in (0..).zip(stores).skip(1) {
-            let (mut start, mut has_more) = (scan.start.clone(), true);
-            while has_more {
-                store.yield_to_claims().await;
-                let page = store.scan_keys(Scan { start: start.clone(), ..scan.clone() }).await?;
-                let Some(last) = page.entries.last() else { break };
-                let end = format!("{}\0", last.key);
-                let selection = Selection::Entries { limit: u32::MAX, changed_since: Revision(0) };
-                let root_page =
-                    self.root.scan_keys(Scan { start, end: end.clone(), selection }).await?;
-                let pointer_keys: HashSet<_> = (root_page.entries.iter())
-                    .filter(|entry| decode_pointer(entry) == Some(shard_index))
-                    .map(|entry| &entry.key)
-                    .collect();
-                for Entry { key, .. } in &page.entries {
-                    if !pointer_keys.contains(key) {
-                        self.restore_pointer(shard_index, key, &find_creation_time).await?;
-                    }
-                }
-                (start, has_more) = (end, page.has_more);
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes the record `key` of a shard visible, unless it is no later than a record that is visible.
-    async fn restore_pointer(
-        &self,
-        shard_index: u8,
-        key: &str,
-        find_creation_time: &impl Fn(&Entry) -> Option<WallTime>,
-    ) -> Result<(), ArbiterError> {
-        let create_call = || Call::new(Queue::Background);
-        // The delete succeeds only if both records existed at the second read, which only a restore causes.
-        if let Some(visible) = self.read_key(create_call(), 0, key).await? {
-            let hidden = self.read_shard_key(create_call(), shard_index, key).await?;
-            let times =
-                find_creation_time(&visible).zip(hidden.as_ref().and_then(find_creation_time));
-            if times.is_none_or(|(visible_time, hidden_time)| hidden_time <= visible_time) {
-                return Ok(());
-            }
-            self.replace_key(create_call(), key, visible.revision, None).await?;
-        }
-        if self.release_pointer(create_call(), key).await? {
-            let pointer = encode_pointer(shard_index);
-            self.root.write_key(create_call(), key, Some(Revision(0)), Some(&pointer)).await?;
-        }
-        Ok(())
-    }
-
     /// Replaces the pointers among `entries`, which are a sorted page of the root, by their records.
     /// It reads one range from each shard that they name.
     pub(crate) async fn follow_pointers(
         &self,
         entries: Vec<Entry>,
     ) -> Result<Vec<Entry>, ArbiterError> {
-        let mut key_ranges = BTreeMap::new();
+        let (mut key_ranges, read_at) = (BTreeMap::new(), Instant::now());
         for entry in &entries {
             if let Some(shard_index) = decode_pointer(entry) {
                 key_ranges.entry(shard_index).or_insert([&entry.key; 2])[1] = &entry.key;
@@ -235,7 +206,10 @@ impl Shards {
         // A creator that crashed has left such a pointer, which makes listings depend on its shard. A
         // creator that still runs writes it again.
         let lacks_record = |entry: &&Entry| {
-            decode_pointer(entry).is_some_and(|it| !records.contains_key(&(it, entry.key.clone())))
+            decode_pointer(entry).is_some_and(|index| {
+                !records.contains_key(&(index, entry.key.clone()))
+                    && self.find_content(index).is_some_and(|it| it.was_complete_at(read_at))
+            })
         };
         let releases = (entries.iter().filter(lacks_record).take(MAX_RELEASED_POINTER_COUNT))
             .map(|entry| self.release_pointer(Call::new(Queue::Background), &entry.key));
@@ -327,17 +301,14 @@ mod tests {
         let (_clusters, arbiter) = start_shards().await;
         let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
         let store = shards.get_store(create_call(), 1).await.unwrap();
-        for key in ["a", "b", "c"] {
+        for key in ["matches/a", "matches/b", "matches/c"] {
             store.write_key(create_call(), key, None, Some(b"shard")).await.unwrap();
         }
-        shards.root.write_key(create_call(), "b", None, Some(b"root")).await.unwrap();
-        let selection = Selection::Entries { limit: 2, changed_since: Revision(0) };
-        shards
-            .restore_pointers(Scan { start: "a".into(), end: "d".into(), selection }, |_| None)
-            .await
-            .unwrap();
-        for (key, expected) in [("a", "shard"), ("b", "root"), ("c", "shard")] {
-            let entry = shards.read_key(create_call(), 0, key).await.unwrap();
+        shards.root.write_key(create_call(), "matches/b", None, Some(b"root")).await.unwrap();
+        arbiter.restore_pointers().await.unwrap();
+        for (name, expected) in [("a", "shard"), ("b", "root"), ("c", "shard")] {
+            let entry =
+                shards.read_key(create_call(), 0, &format!("matches/{name}")).await.unwrap();
             assert_eq!(entry.unwrap().value, expected.as_bytes());
         }
     }
@@ -365,8 +336,10 @@ mod tests {
             assert!(shards.read_key(create_call(), 0, key).await.unwrap().is_none());
 
             if is_replaced {
-                let outcome =
-                    shards.create_key(create_call(), 0, key, b"rival", None).await.unwrap();
+                let outcome = shards
+                    .create_key(create_call(), 0, key, b"rival", Creation::Unconditional)
+                    .await
+                    .unwrap();
                 assert!(matches!(outcome, Outcome::Written(_)), "{outcome:?}");
             } else {
                 assert!(shards.release_pointer(create_call(), key).await.unwrap());

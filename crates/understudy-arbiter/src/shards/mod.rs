@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use understudy_protocol::ids::Revision;
 
 pub use self::directory::CreationCondition;
+pub(crate) use self::directory::{Creation, decode_pointer, encode_pointer};
 use self::table::{KnownShards, ShardTable, read_root_id};
 use crate::ArbiterConfig;
 use crate::availability::Availability;
@@ -98,6 +99,10 @@ impl Shards {
         self.trackers.iter().filter_map(|tracker| tracker.get_content())
     }
 
+    pub(crate) fn count_shards(&self) -> u8 {
+        self.stores.borrow().len() as u8
+    }
+
     pub(crate) fn count_etcd_requests(&self) -> u64 {
         self.stores.borrow().iter().map(|store| store.count_etcd_requests()).sum()
     }
@@ -120,7 +125,7 @@ impl Shards {
 
     /// Connects to the shards that are new or have new endpoints, if `is_outdated` holds for the number
     /// of known shards once earlier updates have ended.
-    async fn update_stores(
+    pub(crate) async fn update_stores(
         &self,
         call: Call,
         is_outdated: impl FnOnce(usize) -> bool,
@@ -188,6 +193,11 @@ fn set_element<T>(elements: &mut Vec<T>, index: usize, element: T) {
 }
 
 impl Arbiter {
+    /// Returns the number of shards that this client knows.
+    pub fn count_shards(&self) -> u8 {
+        self.shards.count_shards()
+    }
+
     /// Returns whether a shard has answered with a quorum within [`crate::ANSWER_VALIDITY`]. It takes no
     /// lock. [`Self::monitor_shards`] keeps it current while there are no other calls.
     pub fn is_answering(&self, shard_index: u8) -> bool {

@@ -112,9 +112,9 @@ async fn repair_record<T: StoredRecord>(
 }
 
 impl Arbiter {
-    /// Writes the shard table and the identities of the shards again, as this client has known them, where
-    /// a data loss has deleted them or rolled them back.
-    pub async fn restore_shard_table(&self) -> Result<(), ArbiterError> {
+    /// Writes the identity of a shard again, and with that of shard 0 the shard table, as this client has known
+    /// them, if a data loss has deleted them or rolled them back. It needs no other shard.
+    pub async fn restore_shard_identity(&self, shard_index: u8) -> Result<(), ArbiterError> {
         let KnownShards { table, root_id } = self.shards.known_shards.lock().await.clone();
         let Some(root_id) = root_id else { return Ok(()) };
         let is_acceptable = |stored: &Versioned<ShardTable>| match stored
@@ -126,16 +126,16 @@ impl Arbiter {
             Ordering::Equal => stored.value == table || !self.predates_data_loss(stored.revision),
             ordering => ordering.is_gt(),
         };
-        let store_ids = std::iter::once(root_id).chain(table.shards.iter().map(|it| it.store_id));
-        for (shard_index, store_id) in (0..).zip(store_ids) {
-            let store = self.shards.get_store(Call::new(Queue::Background), shard_index).await?;
-            let identity = ShardIdentity { store_id, root_id };
-            // An agent that has started since the loss has given the root another identity.
-            let is_kept = |it: &Versioned<_>| shard_index != 0 || it.value == identity;
-            repair_record(&store, IDENTITY_NAME, &identity, is_kept).await?;
-            if shard_index == 0 {
-                repair_record(&store, TABLE_NAME, &table, is_acceptable).await?;
-            }
+        let mut store_ids =
+            std::iter::once(root_id).chain(table.shards.iter().map(|it| it.store_id));
+        let Some(store_id) = store_ids.nth(shard_index.into()) else { return Ok(()) };
+        let store = self.shards.get_store(Call::new(Queue::Background), shard_index).await?;
+        let identity = ShardIdentity { store_id, root_id };
+        // An agent that has started since the loss has given the root another identity.
+        let is_kept = |it: &Versioned<_>| shard_index != 0 || it.value == identity;
+        repair_record(&store, IDENTITY_NAME, &identity, is_kept).await?;
+        if shard_index == 0 {
+            repair_record(&store, TABLE_NAME, &table, is_acceptable).await?;
         }
         Ok(())
     }

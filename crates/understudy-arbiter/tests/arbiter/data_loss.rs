@@ -53,7 +53,7 @@ impl Server {
     }
 }
 
-async fn start_member() -> LocalEtcd {
+pub async fn start_member() -> LocalEtcd {
     let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
     LocalEtcd::start_cluster(options).await.unwrap()
 }
@@ -65,12 +65,12 @@ async fn check_backends(check: impl AsyncFn(Server)) {
 }
 
 /// The client sends requests only for the calls of the test, like an agent that is paused between them.
-async fn connect_agent(config: &ArbiterConfig, host_name: &str) -> Arbiter {
+pub async fn connect_agent(config: &ArbiterConfig, host_name: &str) -> Arbiter {
     let identity = ClientIdentity { host_name: Some(host_name.into()), fleet_id: FLEET_ID };
     Arbiter::connect_with_identity(config, Some(identity)).await.unwrap()
 }
 
-fn create_record(epoch: u64) -> MatchRecord {
+pub fn create_record(epoch: u64) -> MatchRecord {
     MatchRecord { epoch: Epoch(epoch), ..MatchRecord::decode_record(RECORD).unwrap() }
 }
 
@@ -82,7 +82,7 @@ async fn read_record(arbiter: &Arbiter) -> Option<Versioned<MatchRecord>> {
     retry_call(|| arbiter.get_record("duel")).await
 }
 
-async fn swap_record(
+pub async fn swap_record(
     arbiter: &Arbiter,
     expected: Revision,
     record: &MatchRecord,
@@ -90,7 +90,7 @@ async fn swap_record(
     retry_call(|| arbiter.compare_and_swap(&record.descriptor.name, expected, record)).await
 }
 
-async fn restore_record(
+pub async fn restore_record(
     arbiter: &Arbiter,
     known: Revision,
     record: &MatchRecord,
@@ -126,12 +126,13 @@ async fn a_restart_with_all_data_is_no_loss_and_a_removal_is_proven() {
         let second = swap_record(&agent, first.revision, &create_record(2)).await.unwrap();
         assert_eq!((&second.value, agent.find_data_loss_time()), (&create_record(2), None));
 
+        // Earlier releases write no tombstone.
         let operator = connect_client(&server.get_config()).await;
         assert!(
             retry_call(|| operator.remove_record::<MatchRecord>("duel", second.revision)).await
         );
         assert!(is_removed(&agent, &first).await);
-        assert!(agent.is_removal_proven::<MatchRecord>("duel").await.unwrap());
+        assert!(agent.is_removal_proven(MatchId(1)).await.unwrap());
         assert_eq!(restore_record(&agent, first.revision, &first.value).await, None);
     })
     .await;
@@ -153,7 +154,7 @@ async fn an_emptied_store_proves_no_removal_and_takes_the_record_again() {
         assert!(losses.has_changed().unwrap() && !primary.is_current_revision(first.revision));
         for agent in [&primary, &backup, &late] {
             assert!(read_record(agent).await.is_none() && !is_removed(agent, &first).await);
-            assert!(!agent.is_removal_proven::<MatchRecord>("duel").await.unwrap());
+            assert!(!agent.is_removal_proven(MatchId(1)).await.unwrap());
             assert_eq!(agent.find_data_loss_time(), primary.find_data_loss_time());
         }
         let condition =
@@ -167,9 +168,9 @@ async fn an_emptied_store_proves_no_removal_and_takes_the_record_again() {
         assert_eq!(second.value, create_record(2));
 
         // The backup has missed the restoration.
-        assert!(retry_call(|| late.remove_record::<MatchRecord>("duel", second.revision)).await);
+        assert!(retry_call(|| late.remove_match_record(&second, Duration::ZERO)).await);
         assert!(is_removed(&backup, &first).await);
-        assert!(backup.is_removal_proven::<MatchRecord>("duel").await.unwrap());
+        assert!(backup.is_removal_proven(MatchId(1)).await.unwrap());
         assert_eq!(
             restore_record(&backup, first.revision, &mark_unverified(&first.value)).await,
             None
@@ -339,13 +340,9 @@ async fn an_operator_accepts_a_reported_record_and_gives_up_an_unreported_one() 
     restore_record(&agent, first.revision, &mark_unverified(&first.value)).await.unwrap();
 
     let operator = connect_client(&server.get_config()).await;
-    wait_until_async(
-        async || {
-            read_record(&operator).await.is_some() && operator.require_complete_records().is_ok()
-        },
-        TIMEOUT,
-    )
-    .await;
+    read_record(&operator).await;
+    let recovery = operator.find_recovery(0).unwrap();
+    wait_until_async(async || recovery.try_complete().await.unwrap(), TIMEOUT).await;
     let mut decisions = Vec::new();
     for (_, stored) in operator.list_records(ListOptions::default()).await.unwrap().records {
         decisions.push(operator.accept_unverified_record(stored).await.unwrap().unwrap());
@@ -383,6 +380,11 @@ async fn a_lost_or_earlier_host_record_does_not_show_that_an_agent_is_replaced()
     assert_eq!(list_verdicts().await, [false, false]);
     agent.put_record("a", &create_host(AgentId(100))).await.unwrap();
     assert_eq!(list_verdicts().await, [true, false]);
+    // Any delete writes the fence of a key.
+    assert!(agent.delete_record::<HostRecord>("b", None).await.unwrap());
+    assert_eq!(list_verdicts().await, [true, false]);
+    assert!(agent.remove_host_record("b", ABSENT).await.unwrap());
+    assert_eq!(list_verdicts().await, [true, true]);
 }
 
 #[tokio::test]
@@ -401,18 +403,17 @@ async fn each_shard_is_restored_while_the_other_keeps_its_data() {
     retry_call(|| late.assign_root_identity()).await;
     assert_eq!(read_record(&agent).await, None);
     assert!(agent.is_current_revision(first.revision));
-    retry_call(|| agent.restore_shard_table()).await;
-    retry_call(|| agent.restore_pointers(|_: &MatchRecord| WallTime(0))).await;
+    retry_call(|| agent.restore_shard_identity(0)).await;
+    retry_call(|| agent.restore_pointers()).await;
     assert_eq!(read_record(&late).await.as_ref(), Some(&first));
 
     shard.replace_data(None).await.unwrap();
-    // The listing deletes the pointer, which is no removal.
     assert_eq!(
         retry_call(|| agent.list_records::<MatchRecord>(ListOptions::default())).await.records,
         []
     );
     assert!(!is_removed(&agent, &first).await);
-    retry_call(|| agent.restore_shard_table()).await;
+    retry_call(|| agent.restore_shard_identity(1)).await;
     let restored = restore_record(&agent, first.revision, &record).await.unwrap();
     assert_eq!(read_record(&late).await, Some(restored));
     assert_eq!(retry_call(|| operator.add_shard(&endpoints)).await, 1);

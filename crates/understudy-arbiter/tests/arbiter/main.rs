@@ -5,6 +5,7 @@ mod conformance;
 mod data_loss;
 mod etcd;
 mod race;
+mod recovery;
 mod refusals;
 mod release_0_2_0;
 mod release_2517e9da;

@@ -123,6 +123,19 @@ impl Drop for TestAgent {
     }
 }
 
+/// Also ends each recovery from a data loss. These agents have no replicas to report.
+async fn monitor_arbiter(arbiter: Arbiter) {
+    let complete_recoveries = async {
+        loop {
+            if let Some(recovery) = arbiter.find_recovery(0) {
+                _ = recovery.try_complete().await;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::join!(arbiter.clone().monitor_shards(), complete_recoveries);
+}
+
 pub async fn connect_agents<const COUNT: usize>(config: &ArbiterConfig) -> [Arc<TestAgent>; COUNT] {
     let (shared, mut agents) = (Arc::<Shared>::default(), Vec::new());
     for index in 0..COUNT {
@@ -132,7 +145,7 @@ pub async fn connect_agents<const COUNT: usize>(config: &ArbiterConfig) -> [Arc<
         agents.push(Arc::new(TestAgent {
             id: AgentId(index as u64),
             store: MatchStore::new(&arbiter),
-            monitor: tokio::spawn(arbiter.clone().monitor_shards()),
+            monitor: tokio::spawn(monitor_arbiter(arbiter.clone())),
             arbiter,
             shared: shared.clone(),
             is_partitioned: AtomicBool::default(),
@@ -268,7 +281,7 @@ impl TestAgent {
     pub async fn remove_match(&self, name: &str) -> Result<(), StoreError> {
         self.store.announce_match(name, Observation::default()).await?;
         if let Some(stored) = self.arbiter.get_record::<MatchRecord>(name).await? {
-            self.arbiter.remove_record::<MatchRecord>(name, stored.revision).await?;
+            self.arbiter.remove_match_record(&stored, Duration::ZERO).await?;
         }
         self.store.delete_obsolete_keys(name).await
     }

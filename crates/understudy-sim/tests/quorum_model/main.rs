@@ -8,6 +8,7 @@ mod execution;
 mod files;
 mod forced_stop;
 mod players;
+mod recovery;
 mod replica_set;
 mod replication;
 mod search;

@@ -37,6 +37,10 @@ pub enum Violation {
     FalseDamageReport,
     /// A new epoch does not exceed all earlier ones.
     ReissuedEpoch,
+    /// The arbiter counts as complete, and lacks a match that was never removed.
+    OmittedMatch,
+    /// A host takes a match for removed that never was.
+    FalseRemoval,
 }
 
 /// A transition system and its properties.

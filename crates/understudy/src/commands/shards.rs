@@ -2,6 +2,7 @@
 //! also work while no agent does.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use understudy_arbiter::{Arbiter, ListOptions, MAX_HOSTS_PER_SHARD, MAX_SHARD_COUNT};
@@ -10,6 +11,10 @@ use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::records::MatchRecord;
 
 use crate::output::print_line;
+
+/// How long `accept-records` waits for the running hosts to restore their records.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum ShardCommand {
@@ -30,7 +35,7 @@ pub enum ShardCommand {
     ///
     /// A match of which a member has reported continues from its latest reported epoch. Any other is recorded
     /// as lost. First make sure that every host reaches the arbiter or is powered off, since a later epoch
-    /// could still run on it.
+    /// could still run on it. A recovery that waits for absent hosts ends without them.
     AcceptRecords {
         #[command(flatten)]
         arbiter: ArbiterLocation,
@@ -59,9 +64,7 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
             let arbiter = arbiter.connect_client().await?;
             let shard_index = arbiter.add_shard(&endpoints).await?;
             // The shard has matches if a restore of shard 0 has removed it. Another shard may be down.
-            if let Err(error) =
-                arbiter.restore_pointers(|it: &MatchRecord| it.descriptor.created_at).await
-            {
+            if let Err(error) = arbiter.restore_pointers().await {
                 eprintln!("warning: cannot search for matches that shard 0 lacks: {error}");
             }
             print_shard(shard_index.into(), &endpoints)
@@ -85,11 +88,36 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
     }
 }
 
+/// Declares the hosts dead that no recovery has heard of, and returns the time from which reads are complete.
+async fn complete_recoveries(arbiter: &Arbiter) -> Result<Instant> {
+    arbiter.adopt_shards().await?;
+    let recoveries =
+        Vec::from_iter((0..arbiter.count_shards()).filter_map(|it| arbiter.find_recovery(it)));
+    for recovery in &recoveries {
+        recovery.declare_absent_hosts_dead().await?;
+    }
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        // No agent may run. Shard 0 waits for the others.
+        for recovery in recoveries.iter().rev() {
+            for shard_index in recovery.list_added_shards().await? {
+                arbiter.wait_for_restored_pointers(shard_index).await?;
+            }
+            recovery.try_complete().await?;
+        }
+        match arbiter.start_complete_read().await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(RECOVERY_POLL_INTERVAL).await,
+            result => return Ok(result?),
+        }
+    }
+}
+
 async fn accept_records(arbiter: &Arbiter, names: &[String]) -> Result<()> {
+    let read_at = complete_recoveries(arbiter).await?;
     let mut records = arbiter.list_records::<MatchRecord>(ListOptions::default()).await?.records;
     records
         .retain(|(name, it)| it.value.is_unverified && (names.is_empty() || names.contains(name)));
-    arbiter.require_complete_records()?;
+    arbiter.require_complete_records(read_at)?;
     if let Some(name) = names.iter().find(|name| records.iter().all(|(other, _)| other != *name)) {
         bail!("no unverified match is named {name}");
     }

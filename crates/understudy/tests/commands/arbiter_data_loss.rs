@@ -15,7 +15,7 @@ use understudy_arbiter::Arbiter;
 use understudy_guests::build::compile_source;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::records::MatchRecord;
-use understudy_testing::{expect_success, wait_until};
+use understudy_testing::{expect_success, wait_until, wait_until_async};
 
 use crate::api::{create_curl_command, load_admin_config};
 use crate::results::kill_hosts;
@@ -191,18 +191,15 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
     cluster.signal_host("host-2", Signal::KILL);
     etcd.replace_data(Some(backup.path())).await.unwrap();
     wait_until(|| request_page(&cluster, "/readyz").contains("lacks the record"), TIMEOUT);
-    wait_for_listing(
-        &cluster,
-        &[["one", "unverified"], ["over", "ended"], ["removed", "unverified"]],
-    );
+    wait_for_listing(&cluster, &[["one", "unverified"], ["over", "ended"]]);
     assert_eq!(cluster.get_match("one")["epoch"], before["epoch"]);
     assert!(request_page(&cluster, "/metrics").contains("understudy_unrecorded_members 1\n"));
 
     let decisions = cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
     let epoch = before["epoch"].as_u64().unwrap() + (2 << 28);
-    assert_eq!(decisions, format!("one continues from epoch {epoch}\nremoved is over\n"));
+    assert_eq!(decisions, format!("one continues from epoch {epoch}\n"));
     player.increment_count();
-    wait_for_listing(&cluster, &[["one", "protected"], ["over", "ended"], ["removed", "lost"]]);
+    wait_for_listing(&cluster, &[["one", "protected"], ["over", "ended"]]);
     cluster.run_command("match files over --output-dir files");
     assert!(request_page(&cluster, "/readyz").ends_with("200"));
 }
@@ -211,6 +208,11 @@ async fn after_a_rollback_an_operator_decides_the_matches_that_no_primary_confir
 async fn ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter() {
     let (mut etcd, cluster, _) = start_cluster(3).await;
     cluster.start_match("earlier", "--primary-host host-1");
+    for name in ["later", "removed"] {
+        cluster.start_match(name, "--primary-host host-1");
+        stop_match(&cluster, name);
+        cluster.run_command(&format!("match remove {name}"));
+    }
     let backup = TempDir::new().unwrap();
     etcd.back_up_data(backup.path()).await.unwrap();
     cluster.start_match("later", "--primary-host host-1");
@@ -221,6 +223,38 @@ async fn ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter
     wait_for_listing(&cluster, &[["earlier", "ended"], ["later", "ended"], ["one", "lost"]]);
     assert!(cluster.run_command("match logs later").ends_with("end\n"));
     cluster.run_command("match files earlier --output-dir files");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_rollback_a_name_means_its_latest_match_and_expired_matches_expire_again() {
+    let mut etcd = start_etcd().await;
+    let url = etcd.get_endpoints().remove(0);
+    let cluster = TestCluster::start_cluster(&format!(
+        "--hosts 3 --gateways 0 --failure-timeout 1s --retention 8s --etcd {url}"
+    ));
+    build_request_counter(&cluster);
+    let names = ["ended-before", "ended-after", "one"];
+    names.iter().for_each(|name| _ = cluster.start_match(name, "--primary-host host-1"));
+    ["ended-before", "one"].iter().for_each(|name| stop_match(&cluster, name));
+    let backup = TempDir::new().unwrap();
+    etcd.back_up_data(backup.path()).await.unwrap();
+    stop_match(&cluster, "ended-after");
+    let has_no_results = |host: &str| {
+        let path = cluster.get_path(format!("cluster/hosts/{host}/state/results"));
+        std::fs::read_dir(path).unwrap().next().is_none()
+    };
+    wait_until(|| ["host-1", "host-2", "host-3"].into_iter().all(has_no_results), TIMEOUT);
+    start_match(&cluster, "one");
+    let id = cluster.get_match("one")["id"].clone();
+
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let is_shown = || {
+        let output = cluster.create_command("match show one --json").output().unwrap();
+        let details = serde_json::from_slice::<serde_json::Value>(&output.stdout);
+        details.inspect(|details| assert_eq!(details["id"], id, "{details}")).is_ok()
+    };
+    wait_until(is_shown, TIMEOUT);
+    wait_for_listing(&cluster, &[["one", "protected"]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -319,8 +353,17 @@ async fn one_follower_that_reaches_the_emptied_arbiter_keeps_the_name_of_its_mat
     etcd.kill_member(0).unwrap();
     connection.send_replace(false);
     etcd.replace_data(None).await.unwrap();
-    wait_for_listing(&cluster, &[["one", "unverified"]]);
-    cluster.expect_failure("match start --name one --udp 1 -- ./counter", "is taken");
+    let is_offered =
+        async || arbiter.get_record::<MatchRecord>("one").await.is_ok_and(|it| it.is_some());
+    wait_until_async(is_offered, TIMEOUT).await;
+    assert!(
+        !cluster
+            .create_command("match start --name one --udp 1 -- ./counter")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
     player.increment_count();
 
     connection.send_replace(true);
@@ -330,7 +373,7 @@ async fn one_follower_that_reaches_the_emptied_arbiter_keeps_the_name_of_its_mat
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn match_whose_name_is_taken_after_a_data_loss_plays_on_and_is_restored_once_that_is_free() {
+async fn the_name_of_a_match_on_absent_hosts_stays_taken_until_an_operator_declares_them_dead() {
     let (mut etcd, cluster) = start_hosts(4).await;
     let (url, connection) = (etcd.get_endpoints().remove(0), watch::Sender::new(true));
     let relay_url = start_relay(url.replace("http://", ""), connection.subscribe()).await;
@@ -358,6 +401,16 @@ async fn match_whose_name_is_taken_after_a_data_loss_plays_on_and_is_restored_on
     etcd.kill_member(0).unwrap();
     connection.send_replace(false);
     etcd.replace_data(None).await.unwrap();
+    let names_absent_hosts = || {
+        let output = create_start("host-1", "host-4").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        let text = String::from_utf8_lossy(&output.stderr);
+        text.contains("have not reported their matches: host-2, host-3;")
+    };
+    wait_until(names_absent_hosts, TIMEOUT);
+
+    // The declaration is wrong. The match plays on, and is restored once its name is free.
+    cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
     wait_until(|| create_start("host-1", "host-4").output().unwrap().status.success(), TIMEOUT);
     let namesake =
         wait_for_record(&arbiter, "one", 0, |it| it.descriptor != before.descriptor).await;

@@ -154,10 +154,10 @@ async fn sweep_record(
 
 async fn is_match_over(arbiter: &Arbiter, route: &RouteRecord) -> Result<bool, ArbiterError> {
     match arbiter.get_record::<MatchRecord>(&route.match_name).await? {
-        Some(stored) => {
-            Ok(stored.value.descriptor.id != route.match_id || stored.value.end.is_some())
+        Some(stored) if stored.value.descriptor.id == route.match_id => {
+            Ok(stored.value.end.is_some())
         }
-        None => arbiter.is_removal_proven::<MatchRecord>(&route.match_name).await,
+        _ => arbiter.is_removal_proven(route.match_id).await,
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
 use understudy_operator::api::ErrorCode;
-use understudy_protocol::ids::{MatchId, Revision};
-use understudy_protocol::records::{MatchRecord, StoredRecord};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::MatchRecord;
 use understudy_results::{Goal, MatchCopy, Outcome, Schedule, Stream, StreamEnd, list_holders};
 
 use super::cluster::{MatchHosts, list_known_candidates};
@@ -19,7 +19,6 @@ use super::reconciliation::Reconciliation;
 use super::scrub::run_scrubs;
 use crate::api::ApiState;
 use crate::api::error::ApiResult;
-use crate::disk::FILE_TIMEOUT;
 
 /// The interval between two searches for work.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -155,53 +154,17 @@ impl ApiState {
         outcome
     }
 
-    /// Returns the end record of `copy`. It first writes that of the former member, which needs no arbiter.
-    async fn load_ended_record(&self, copy: &Arc<MatchCopy>) -> Option<MatchRecord> {
-        let (results, match_id) = (self.node.get_results(), copy.get_id());
-        let unwritten = results.unwritten_ends.lock().get(&match_id).cloned();
-        let unwritten = unwritten.filter(|_| !self.expiry.is_removed(match_id));
-        let encoded = unwritten.as_ref().map(MatchRecord::encode_record);
-        let load = results.run_operation(copy, FILE_TIMEOUT, |copy, _| {
-            match (copy.read_record()?, encoded) {
-                (None, Some(bytes)) => copy.write_record(&bytes).map(|()| Some(bytes)),
-                (stored, _) => Ok(stored),
-            }
-        });
-        // The reconciler repairs a copy that cannot be read or written.
-        let Ok(bytes) = load.await else { return unwritten };
-        // A member may have completed during the operation.
-        if bytes.is_some() {
-            results.unwritten_ends.lock().remove(&match_id);
-        }
-        MatchRecord::decode_record(&bytes?).ok()
-    }
-
-    /// Stores the end in `copy` again, if the arbiter has lost it. After a restart of all agents, nothing else
-    /// shows such a loss.
-    async fn restore_ended_record(&self, copy: &Arc<MatchCopy>) -> ApiResult<()> {
-        let record = self.load_ended_record(copy).await;
-        let Some(record) = record.filter(|_| !self.expiry.is_removed(copy.get_id())) else {
-            return Ok(());
-        };
-        let arbiter = self.arbiter.create_advisory_client();
-        let (name, shard_index) = (&record.descriptor.name, record.descriptor.arbiter_shard);
-        let stored = arbiter.get_record_from_shard(shard_index, name).await?;
-        if stored.is_none_or(|stored| record.supersedes_record(&stored.value)) {
-            let shard_revision = arbiter.get_shard_revision(shard_index);
-            arbiter.restore_match_record(shard_revision, Revision(0), &record).await?;
-        }
-        Ok(())
-    }
-
     async fn replicate_copy(self: &Arc<Self>, copy: &Arc<MatchCopy>) -> ApiResult<Outcome> {
         let (results, match_id) = (self.node.get_results(), copy.get_id());
         // Without its name, the match is left to the other holders, until an order of theirs supplies it.
         let Some(name) = results.find_name(copy).await? else { return Ok(Outcome::Idle) };
-        self.restore_ended_record(copy).await?;
+        if let Some(saved) = self.load_saved_record(copy).await {
+            self.restore_saved_record(copy, &saved).await?;
+        }
         let view = match self.read_match(&name, Some(&match_id.to_string())).await {
             Err(error) if error.has_code(ErrorCode::NotFound) => {
                 if self.expiry.is_removed(match_id)
-                    || self.arbiter.is_removal_proven::<MatchRecord>(&name).await?
+                    || self.arbiter.is_removal_proven(match_id).await?
                 {
                     results.exports.discard_exports(match_id);
                     copy.discard_buffers();
@@ -229,9 +192,8 @@ impl ApiState {
         if outcome.has_manifest() && is_whole && !is_holder {
             copy.discard_buffers();
         }
-        let bytes = record.encode_record();
-        let write = results.run_operation(copy, FILE_TIMEOUT, move |it, _| it.write_record(&bytes));
-        let has_record = !is_holder || write.await.is_ok();
+        let has_record =
+            !is_holder || self.save_record(copy, outcome.view.stored.record.clone()).await.is_ok();
         let is_complete = is_whole && outcome.has_manifest() && has_record;
         let mut report = survey.create_report(is_complete);
         report.awaited_hosts.extend((!has_record).then(|| self.host_name.clone()));

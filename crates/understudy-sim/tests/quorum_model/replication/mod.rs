@@ -316,7 +316,10 @@ impl Specification for Replication {
             Violation::Unrecoverable => self.is_unrecoverable(state),
             Violation::Stall => self.checks_progress && self.can_stall(state),
             Violation::NeedlessLoss => self.checks_progress && self.can_record_needless_loss(state),
-            Violation::DamagedOutput | Violation::FalseDamageReport => false,
+            Violation::DamagedOutput
+            | Violation::FalseDamageReport
+            | Violation::OmittedMatch
+            | Violation::FalseRemoval => false,
         }
     }
 

@@ -1,0 +1,282 @@
+//! The part of this host in the recovery of a shard of the arbiter that has lost data.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use understudy_arbiter::{Arbiter, ArbiterError, Recovery};
+use understudy_protocol::compatibility::predates_quorum;
+use understudy_protocol::ids::Revision;
+use understudy_protocol::records::MatchRecord;
+use understudy_results::{MatchCopy, list_holders};
+
+use super::ApiState;
+use super::error::ApiResult;
+use crate::results::SavedRecord;
+
+/// The interval at which an agent looks for shards that are new to it, and for the end of a recovery.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// An attempt to complete a recovery reads all reports. A fleet of any size makes at most 10 a second.
+const ATTEMPT_INTERVAL_PER_HOST: Duration = Duration::from_millis(100);
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+
+/// The bound on the matches that a host restores at a time. It fills two batches.
+const MAX_CONCURRENT_MATCH_COUNT: usize = 256;
+const MAX_CONCURRENT_READ_COUNT: usize = 16;
+
+/// The interval at which one agent sweeps the next of the 256 buckets of tombstones.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A delay that doubles, with jitter.
+struct Backoff(Duration);
+
+impl Backoff {
+    fn new() -> Self {
+        Self(MIN_RETRY_DELAY)
+    }
+
+    async fn wait_for_retry(&mut self) {
+        sleep(self.0.mul_f64(0.5 + fastrand::f64())).await;
+        self.0 = MAX_RETRY_DELAY.min(2 * self.0);
+    }
+}
+
+async fn retry_step<E: Display, F: Future<Output = Result<(), E>>>(
+    description: &str,
+    step: impl Fn() -> F,
+) {
+    let mut backoff = Backoff::new();
+    loop {
+        match step().await {
+            Ok(()) => return,
+            Err(error) => tracing::warn!(%error, "cannot {description}; retrying"),
+        }
+        backoff.wait_for_retry().await;
+    }
+}
+
+/// Takes part in each recovery, and deletes expired tombstones. It never returns.
+pub async fn run_recoveries(state: Arc<ApiState>) {
+    tokio::join!(follow_data_losses(&state), sweep_tombstones(&state));
+}
+
+async fn sweep_tombstones(state: &ApiState) {
+    let mut bucket = fastrand::u8(..);
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        bucket = bucket.wrapping_add(1);
+        if state.is_first_agent_of_class()
+            && let Err(error) = state.arbiter.sweep_tombstones(bucket).await
+        {
+            tracing::debug!(%error, bucket, "cannot delete expired tombstones");
+        }
+    }
+}
+
+async fn follow_data_losses(state: &Arc<ApiState>) {
+    let arbiter = state.arbiter.create_advisory_client();
+    let mut losses = arbiter.subscribe_to_data_losses();
+    // A further loss of a shard cancels the task for the earlier one.
+    let mut tasks = HashMap::<u8, (Revision, JoinSet<()>)>::new();
+    loop {
+        for recovery in (0..arbiter.count_shards()).filter_map(|it| arbiter.find_recovery(it)) {
+            let (shard_index, revision) = (recovery.get_shard_index(), recovery.get_revision());
+            if tasks.get(&shard_index).is_none_or(|(known, _)| *known != revision) {
+                let mut task = JoinSet::new();
+                task.spawn(recover_shard(state.clone(), arbiter.clone(), recovery));
+                tasks.insert(shard_index, (revision, task));
+            }
+        }
+        _ = timeout(POLL_INTERVAL, losses.changed()).await;
+    }
+}
+
+async fn recover_shard(state: Arc<ApiState>, arbiter: Arbiter, recovery: Recovery) {
+    let (copies, ()) = tokio::join!(
+        report_matches(&state, &arbiter, &recovery),
+        wait_for_completion(&state, &arbiter, &recovery)
+    );
+    tracing::info!(shard_index = recovery.get_shard_index(), "the arbiter shard has recovered");
+    copies.iter().for_each(|copy| state.node.get_results().request_reconciliation(copy.get_id()));
+    state.request_periodic_scans();
+    if state.is_first_agent_of_class() {
+        state.request_settlement();
+    }
+}
+
+/// Restores all that this host knows of the shard, running matches first. A host that arrives after the end of
+/// the recovery does so too. Returns the copies that may need the reconciler.
+async fn report_matches(
+    state: &ApiState,
+    arbiter: &Arbiter,
+    recovery: &Recovery,
+) -> Vec<Arc<MatchCopy>> {
+    let (node, shard_index) = (&state.node, recovery.get_shard_index());
+    let (mut names, mut unreporting_names) =
+        (BTreeSet::from([state.host_name.clone()]), BTreeSet::new());
+    for host in node.get_membership().list_hosts() {
+        let is_reporting = !predates_quorum(&host.record.compatibility_class);
+        let set = if is_reporting { &mut names } else { &mut unreporting_names };
+        set.insert(host.record.identity.name);
+    }
+    node.get_membership().renew_registration();
+    let restore_shard = async {
+        retry_step("join the recovery of the arbiter", || async {
+            recovery.add_hosts(&names, &unreporting_names).await?;
+            arbiter.restore_shard_identity(shard_index).await?;
+            if shard_index == 0 {
+                arbiter.assign_root_identity().await?;
+            }
+            Ok::<_, ArbiterError>(())
+        })
+        .await;
+        if shard_index == 0 {
+            node.restore_member_pointers().await;
+        }
+    };
+    tokio::join!(restore_shard, restore_members(state, arbiter, shard_index));
+    let copies = restore_copies(state, arbiter, shard_index).await;
+    retry_step("report to the arbiter", || recovery.write_report(&state.host_name)).await;
+    copies
+}
+
+/// Returns once the shard shows the match of each member on this host. The members write the records themselves.
+async fn restore_members(state: &ApiState, arbiter: &Arbiter, shard_index: u8) {
+    let (mut reported_ids, mut backoff) = (HashSet::new(), Backoff::new());
+    state.node.verify_shard_records(shard_index).await;
+    loop {
+        backoff.wait_for_retry().await;
+        let mut members = state.node.list_member_records().await;
+        members.retain(|it| {
+            it.record.descriptor.arbiter_shard == shard_index
+                && !reported_ids.contains(&it.record.descriptor.id)
+        });
+        let checks = Vec::from_iter(members.iter().map(|it| async {
+            let is_reported = is_match_reported(arbiter, &it.record).await.unwrap_or(false);
+            is_reported.then_some(it.record.descriptor.id)
+        }));
+        let ids: Vec<_> =
+            stream::iter(checks).buffer_unordered(MAX_CONCURRENT_MATCH_COUNT).collect().await;
+        if !ids.contains(&None) {
+            return;
+        }
+        reported_ids.extend(ids.into_iter().flatten());
+    }
+}
+
+/// Returns whether a restoration of `record` would not change which match has its name, or whether that runs.
+async fn is_match_reported(arbiter: &Arbiter, record: &MatchRecord) -> Result<bool, ArbiterError> {
+    let descriptor = &record.descriptor;
+    let read =
+        arbiter.get_record_from_shard::<MatchRecord>(descriptor.arbiter_shard, &descriptor.name);
+    let Some(stored) = read.await? else { return Ok(false) };
+    let offer = MatchRecord { is_unverified: record.end.is_none(), ..record.clone() };
+    Ok(!offer.supersedes_record(&stored.value)
+        && (stored.value.descriptor.id != descriptor.id
+            || stored.value.end.is_some()
+            || !arbiter.predates_data_loss(stored.revision)))
+}
+
+/// Restores the records and the removals that the disk has. Returns the copies whose record the arbiter lacks
+/// afterwards, or has in another version.
+async fn restore_copies(
+    state: &ApiState,
+    arbiter: &Arbiter,
+    shard_index: u8,
+) -> Vec<Arc<MatchCopy>> {
+    let loads = stream::iter(state.node.get_results().store.list_copies())
+        .map(|copy| async move { (state.load_saved_record(&copy).await, copy) });
+    let loaded: Vec<_> = loads.buffer_unordered(MAX_CONCURRENT_READ_COUNT).collect().await;
+    let (mut pending, mut changed_copies) = (Vec::new(), Vec::new());
+    for (saved, copy) in loaded {
+        match saved {
+            Some(saved) if saved.record.descriptor.arbiter_shard != shard_index => {}
+            Some(saved) => pending.push((saved, copy)),
+            None => changed_copies.push(copy),
+        }
+    }
+    // The holders of a match reach it at different times, so that usually only the first one writes.
+    pending.sort_by_cached_key(|(saved, _)| {
+        list_holders(&saved.record).take_while(|name| **name != state.host_name).count()
+    });
+    let mut backoff = Backoff::new();
+    while !pending.is_empty() {
+        let chunk = Vec::from_iter(pending.drain(..pending.len().min(MAX_CONCURRENT_MATCH_COUNT)));
+        let restorations =
+            chunk.iter().map(|(saved, copy)| restore_copy(state, arbiter, copy, saved));
+        let results = futures_util::future::join_all(Vec::from_iter(restorations)).await;
+        let mut latest_error = None;
+        for (result, (saved, copy)) in results.into_iter().zip(chunk) {
+            match result {
+                Ok(is_stored) => changed_copies.extend((!is_stored).then_some(copy)),
+                Err(error) => {
+                    latest_error = Some(error.0);
+                    pending.push((saved, copy));
+                }
+            }
+        }
+        match latest_error {
+            Some(error) => {
+                tracing::warn!(%error, pending_count = pending.len(), "cannot restore records; retrying");
+                backoff.wait_for_retry().await;
+            }
+            None => backoff = Backoff::new(),
+        }
+    }
+    changed_copies
+}
+
+async fn restore_copy(
+    state: &ApiState,
+    arbiter: &Arbiter,
+    copy: &Arc<MatchCopy>,
+    saved: &SavedRecord,
+) -> ApiResult<bool> {
+    if !saved.is_removed {
+        return state.restore_saved_record(copy, saved).await;
+    }
+    // The tombstone also ends a former member that has missed the removal.
+    let retention = state.expiry.get_retention(&saved.record, []);
+    arbiter.repeat_removal(&saved.record.descriptor, retention).await?;
+    Ok(true)
+}
+
+/// Returns once the marker is stored. This agent scans a shard if no other does, and may write the marker.
+async fn wait_for_completion(state: &ApiState, arbiter: &Arbiter, recovery: &Recovery) {
+    let (mut scans, mut scanned_indexes) = (JoinSet::new(), HashSet::new());
+    let mut attempt_at = tokio::time::Instant::now();
+    loop {
+        sleep(POLL_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+        let is_due = tokio::time::Instant::now() >= attempt_at;
+        let attempt = async {
+            if !is_due {
+                return recovery.is_complete().await;
+            }
+            let interval =
+                ATTEMPT_INTERVAL_PER_HOST * state.node.get_membership().count_hosts() as u32;
+            attempt_at = tokio::time::Instant::now() + interval.mul_f64(2.0 * fastrand::f64());
+            for index in recovery.list_added_shards().await? {
+                if scanned_indexes.insert(index) {
+                    let arbiter = arbiter.clone();
+                    scans.spawn(async move {
+                        let scan = || arbiter.wait_for_restored_pointers(index);
+                        retry_step("restore the pointers to an arbiter shard", scan).await
+                    });
+                }
+            }
+            recovery.try_complete().await
+        };
+        match attempt.await {
+            Ok(true) => return,
+            Ok(false) => {}
+            Err(error) => tracing::debug!(%error, "cannot complete the recovery of the arbiter"),
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Restores of stores that have been used: with reused names, full removal logs and several shards.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tempfile::TempDir;
+use understudy_arbiter::{Arbiter, ListOptions, RecordEvidence, Recovery, Versioned};
+use understudy_local_etcd::LocalEtcd;
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::MatchRecord;
+use understudy_protocol::time::WallTime;
+use understudy_testing::wait_until_async;
+
+use crate::data_loss::{connect_agent, create_record, restore_record, start_member, swap_record};
+use crate::support::*;
+
+/// More than a removal log holds.
+const EARLIER_MATCH_COUNT: u64 = 9;
+
+/// A higher `id` is a later match.
+fn create_match(name: &str, id: u64, shard_index: u8) -> MatchRecord {
+    let mut record = create_record(1);
+    let descriptor = &mut record.descriptor;
+    (descriptor.name, descriptor.arbiter_shard) = (name.into(), shard_index);
+    (descriptor.id, descriptor.created_at) = (MatchId(id), WallTime(id));
+    record
+}
+
+fn create_ended_match(name: &str, id: u64, shard_index: u8) -> MatchRecord {
+    create_match(name, id, shard_index).create_loss("test".into(), WallTime(0))
+}
+
+async fn store_match(arbiter: &Arbiter, record: &MatchRecord) -> Versioned<MatchRecord> {
+    let stored = swap_record(arbiter, ABSENT, record).await.unwrap();
+    assert_eq!(stored.value, *record);
+    stored
+}
+
+async fn remove_match(arbiter: &Arbiter, stored: &Versioned<MatchRecord>) {
+    assert!(retry_call(|| arbiter.remove_match_record(stored, Duration::ZERO)).await);
+}
+
+async fn read_match(arbiter: &Arbiter, name: &str) -> Option<Versioned<MatchRecord>> {
+    retry_call(|| arbiter.get_record(name)).await
+}
+
+/// Returns the etcd clusters by shard index, and the client of the host `a`.
+async fn start_shards(shard_count: usize) -> (Vec<LocalEtcd>, Arbiter) {
+    let shards = join_all((0..shard_count).map(|_| start_member())).await;
+    let agent = connect_agent(&shards[0].get_config(), "a").await;
+    for shard in &shards[1..] {
+        let endpoints = shard.get_endpoints();
+        retry_call(|| agent.add_shard(&endpoints)).await;
+    }
+    retry_call(|| agent.adopt_shards()).await;
+    (shards, agent)
+}
+
+async fn back_up_shard(shard: &mut LocalEtcd) -> TempDir {
+    let backup = TempDir::new().unwrap();
+    shard.back_up_data(backup.path()).await.unwrap();
+    backup
+}
+
+async fn detect_loss(arbiter: &Arbiter, shard_index: u8) -> Recovery {
+    retry_call(|| arbiter.get_record_from_shard::<MatchRecord>(shard_index, "absent")).await;
+    arbiter.find_recovery(shard_index).expect("the loss is detected")
+}
+
+/// Asserts that the recovery is incomplete after its least duration, and returns the error of a listing.
+async fn describe_refusal(arbiter: &Arbiter, recovery: &Recovery) -> String {
+    tokio::time::sleep(recovery.get_remaining_wait()).await;
+    assert!(!retry_call(|| recovery.try_complete()).await);
+    arbiter.start_complete_read().await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn only_the_tombstone_of_a_match_proves_its_removal_across_a_loss() {
+    for shard_index in [0, 1] {
+        let (mut shards, agent) = start_shards(2).await;
+        let mut earlier_matches = Vec::new();
+        for id in 1..=EARLIER_MATCH_COUNT {
+            let stored = store_match(&agent, &create_ended_match("duel", id, id as u8 % 2)).await;
+            remove_match(&agent, &stored).await;
+            earlier_matches.push(stored);
+        }
+        let shard = &mut shards[usize::from(shard_index)];
+        let backup = back_up_shard(shard).await;
+        let latest = store_match(&agent, &create_ended_match("duel", 100, shard_index)).await;
+        shard.replace_data(Some(backup.path())).await.unwrap();
+        detect_loss(&agent, shard_index).await;
+        // This writes the fence and the removal log of the name.
+        let namesake = store_match(&agent, &create_ended_match("duel", 50, shard_index)).await;
+        remove_match(&agent, &namesake).await;
+
+        for Versioned { value, revision } in earlier_matches.iter().chain([&namesake]) {
+            assert!(retry_call(|| agent.is_removal_proven(value.descriptor.id)).await);
+            assert_eq!(restore_record(&agent, *revision, value).await, None);
+            let shard_revision = agent.get_shard_revision(value.descriptor.arbiter_shard);
+            assert_eq!(
+                retry_call(|| agent.supersede_match_record(shard_revision, None, value)).await,
+                None
+            );
+        }
+        assert!(!retry_call(|| agent.is_removal_proven(MatchId(100))).await);
+        restore_record(&agent, latest.revision, &latest.value).await;
+        assert_eq!(read_match(&agent, "duel").await.unwrap().value, latest.value);
+    }
+}
+
+#[tokio::test]
+async fn a_new_client_detects_a_loss_by_a_saved_revision_although_its_name_was_removed_before() {
+    let (mut shards, agent) = start_shards(1).await;
+    for id in 1..=EARLIER_MATCH_COUNT {
+        remove_match(&agent, &store_match(&agent, &create_ended_match("duel", id, 0)).await).await;
+    }
+    let backup = back_up_shard(&mut shards[0]).await;
+    let Versioned { value, revision } =
+        store_match(&agent, &create_ended_match("duel", 100, 0)).await;
+    shards[0].replace_data(Some(backup.path())).await.unwrap();
+
+    let restarted = connect_agent(&shards[0].get_config(), "a").await;
+    assert_eq!(
+        (read_match(&restarted, "duel").await, restarted.find_data_loss_time()),
+        (None, None)
+    );
+    let evidence =
+        retry_call(|| restarted.evaluate_match_record(&value.descriptor, revision, None)).await;
+    assert!(matches!(evidence, RecordEvidence::Lost(_)), "{evidence:?}");
+    assert!(!restarted.has_complete_records());
+}
+
+#[tokio::test]
+async fn a_stale_read_of_a_record_is_no_data_loss() {
+    let (_shards, agent) = start_shards(1).await;
+    let first = store_match(&agent, &create_record(1)).await;
+    let second = swap_record(&agent, first.revision, &create_record(2)).await.unwrap();
+    for stale in [Some(first), None] {
+        let descriptor = &second.value.descriptor;
+        let evidence =
+            retry_call(|| agent.evaluate_match_record(descriptor, second.revision, stale.clone()));
+        assert_eq!(evidence.await, RecordEvidence::Found(second.clone().into()));
+    }
+    assert_eq!(agent.find_data_loss_time(), None);
+}
+
+#[tokio::test]
+async fn a_recovery_waits_for_two_absent_hosts_until_they_are_declared_dead_and_each_loss_begins_again()
+ {
+    let (mut shards, agent) = start_shards(1).await;
+    store_match(&agent, &create_record(1)).await;
+    shards[0].replace_data(None).await.unwrap();
+    let recovery = detect_loss(&agent, 0).await;
+    let names = BTreeSet::from(["a", "b", "c", "d"].map(String::from));
+    let unreporting_names = BTreeSet::from(["old-1", "old-2"].map(String::from));
+    retry_call(|| recovery.add_hosts(&names, &unreporting_names)).await;
+    for name in ["a", "d"] {
+        retry_call(|| recovery.write_report(name)).await;
+    }
+    let error = describe_refusal(&agent, &recovery).await;
+    assert!(error.contains("have not reported their matches: b, c;"), "{error}");
+    assert!(agent.require_fleet_records().is_ok());
+
+    let early_read_at = Instant::now();
+    retry_call(|| recovery.declare_absent_hosts_dead()).await;
+    assert!(retry_call(|| recovery.try_complete()).await);
+    assert!(agent.start_complete_read().await.is_ok());
+    assert!(agent.require_complete_records(early_read_at).is_err());
+    let absent_host = create_record(1).backup.host;
+    assert!(retry_call(|| agent.is_agent_replaced(&absent_host)).await);
+    let late = connect_agent(&shards[0].get_config(), "late").await;
+    read_match(&late, "duel").await;
+    assert!(
+        late.require_complete_records(early_read_at).is_ok() && late.find_recovery(0).is_none()
+    );
+
+    // The backup has the marker, the reports and the declaration.
+    let backup = back_up_shard(&mut shards[0]).await;
+    store_match(&agent, &create_record(1)).await;
+    shards[0].replace_data(Some(backup.path())).await.unwrap();
+    let next_recovery = detect_loss(&agent, 0).await;
+    assert!(recovery.write_report("a").await.is_err());
+    retry_call(|| next_recovery.add_hosts(&names, &unreporting_names)).await;
+    let error = describe_refusal(&agent, &next_recovery).await;
+    assert!(error.contains("a, b, c, d;"), "{error}");
+    for name in ["a", "b", "c"] {
+        retry_call(|| next_recovery.write_report(name)).await;
+    }
+    assert!(retry_call(|| next_recovery.try_complete()).await);
+}
+
+#[tokio::test]
+async fn shard_0_points_to_an_intact_shard_while_another_is_down_and_is_complete_only_with_both() {
+    // More than one page.
+    const MATCH_COUNT: u64 = 1200;
+    let (mut shards, agent) = start_shards(3).await;
+    let records =
+        Vec::from_iter((1..=MATCH_COUNT).map(|id| create_match(&format!("match-{id}"), id, 2)));
+    for chunk in records.chunks(100) {
+        join_all(chunk.iter().map(|record| store_match(&agent, record))).await;
+    }
+    store_match(&agent, &create_match("other", 0, 1)).await;
+    shards[1].stop_member(0).unwrap();
+    shards[0].replace_data(None).await.unwrap();
+    let recovery = detect_loss(&agent, 0).await;
+    retry_call(|| agent.restore_shard_identity(0)).await;
+    retry_call(|| agent.wait_for_restored_pointers(2)).await;
+    assert_eq!(retry_call(|| agent.count_records::<MatchRecord>()).await, MATCH_COUNT);
+    let error = describe_refusal(&agent, &recovery).await;
+    assert!(error.contains("the matches of shard 1"), "{error}");
+
+    shards[1].continue_member(0).unwrap();
+    retry_call(|| agent.wait_for_restored_pointers(1)).await;
+    wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
+    assert!(read_match(&agent, "other").await.is_some());
+}
+
+#[tokio::test]
+async fn a_listing_keeps_the_pointers_that_lead_other_clients_to_a_loss() {
+    let (mut shards, agent) = start_shards(2).await;
+    store_match(&agent, &create_match("duel", 1, 1)).await;
+    let other = connect_agent(&shards[0].get_config(), "b").await;
+    read_match(&other, "duel").await.unwrap();
+    shards[1].replace_data(None).await.unwrap();
+    for arbiter in [&agent, &other] {
+        let read_at = arbiter.start_complete_read().await.unwrap();
+        retry_call(|| arbiter.list_records::<MatchRecord>(ListOptions::default())).await;
+        assert!(arbiter.require_complete_records(read_at).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_restored_record_that_a_later_match_hides_is_deleted() {
+    let (mut shards, agent) = start_shards(2).await;
+    let earlier = store_match(&agent, &create_match("duel", 1, 1)).await;
+    let backup = back_up_shard(&mut shards[1]).await;
+    remove_match(&agent, &earlier).await;
+    let later = store_match(&agent, &create_match("duel", 2, 0)).await;
+    shards[1].replace_data(Some(backup.path())).await.unwrap();
+    retry_call(|| agent.wait_for_restored_pointers(1)).await;
+
+    assert_eq!(read_match(&agent, "duel").await.as_ref(), Some(&later));
+    remove_match(&agent, &later).await;
+    store_match(&agent, &create_match("duel", 3, 1)).await;
+}
