@@ -9,6 +9,9 @@ But that needs a tick thread that is blocked. Two variants remained: a server th
 
 **Fix.** Every tick restarts the hang timeout of all threads. Before an abort, while a timer or an input can still wake a thread, the runtime probes for a spin of 16,384 instructions, and restarts the timeout if it finds one.
 
+**A regression of that fix (BF1),** found by an independent test: a tick thread in a cyclic list was taken for an idle spinner, and never aborted. The exemption now excludes a thread that has blocked within the latest 64 ticks,
+which covers the workers of a tick too. Excluding every sender of updates was rejected, since a thread may spin for inputs and answer them. Test: `a_long_spin_of_the_tick_thread_is_a_hang`.
+
 **Rejected.** Suspending the long spin, as `fea19856` did, costs a single step for each of its instructions whenever another thread has run: several milliseconds in each step. So it keeps its slices, and uses the idle time of its core, as on Linux.
 
 **Cause of SL10.** From 4,096 elements on, a repetition left the code cache before and after it ran, each time with a save and a restore of the vector state.

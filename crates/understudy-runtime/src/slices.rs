@@ -51,6 +51,9 @@ const MAX_BACKOFF_COUNT: u32 = 4;
 /// The CPU time of a native run after which its thread is translated again, unless its usual ticks take half as long.
 const LONG_RUN_NANOSECONDS: u64 = 50_000_000;
 
+/// A thread that has blocked within this many of the latest ticks is no idle spinner.
+const RECENT_TICK_COUNT: u64 = 64;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ThreadSlices {
     /// Whether its runs have been short for long enough to be native.
@@ -77,6 +80,8 @@ pub struct ThreadSlices {
     pub slice_count: u64,
     /// The CPU time of the thread from which the hang timeout runs, and the ticks of the match until then.
     hang_start: (u64, u64),
+    /// The ticks of the match when the thread last blocked.
+    pub block_tick_count: u64,
 }
 
 impl ThreadSlices {
@@ -98,6 +103,7 @@ impl ThreadSlices {
             polling_states: PollingStates::default(),
             slice_count: 0,
             hang_start: (0, 0),
+            block_tick_count: 0,
         }
     }
 
@@ -359,12 +365,19 @@ impl Executor<'_> {
         (cpu_nanoseconds + extra_nanoseconds - thread.slices.hang_start.0) / NANOSECONDS_PER_SECOND
     }
 
+    /// Returns whether the current thread waits for its work by blocking, so that a spin of it is not idle.
+    fn has_blocked_in_recent_ticks(&self) -> bool {
+        let tick_count = self.task.threads.get_current().slices.block_tick_count;
+        tick_count > 0 && self.task.threads.ticks.count - tick_count < RECENT_TICK_COUNT
+    }
+
     /// Returns whether [`Self::end_slice`] would end the match as hung, although a timer or an input can wake a thread.
     pub fn is_hang_due_while_idle(&mut self) -> bool {
         !self.has_legacy_slices()
             && !self.has_hang_restarted()
             && self.check_hang_timeout(self.count_hang_seconds(SLICE_COST_NANOSECONDS)).is_err()
             && !self.is_background_thread()
+            && !self.has_blocked_in_recent_ticks()
             && (self.next_timer.is_some() || self.has_external_wake_source())
     }
 

@@ -129,7 +129,16 @@ fn a_job_is_no_hang_while_a_tick_that_never_blocks_sends_updates() {
 
 #[test]
 fn an_endless_computation_without_a_tick_is_a_hang() {
-    let status = run_idle_spin("counting");
+    assert_hung("counting");
+}
+
+#[test]
+fn a_long_spin_of_the_tick_thread_is_a_hang() {
+    assert_hung("stuck");
+}
+
+fn assert_hung(mode: &str) {
+    let status = run_idle_spin(mode);
     assert!(matches!(&status, Some(ExitStatus::Aborted(it)) if it.contains("hung")), "{status:?}");
 }
 

@@ -123,8 +123,9 @@ impl Executor<'_> {
             let nanoseconds = self.task.threads.get_current().slices.get_used_nanoseconds();
             self.task.threads.record_partial_slice(nanoseconds);
         }
+        let tick_count = self.task.threads.ticks.count;
         let thread = self.task.threads.get_current_mut();
-        thread.wait = Some(wait);
+        (thread.wait, thread.slices.block_tick_count) = (Some(wait), tick_count);
         thread.busy_wait = BusyWait::default();
         thread.read_history.record_wait();
         thread.slices.record_block(self.task.clock.get_time());
