@@ -7,6 +7,7 @@
 | BO1 | The logs and files of a match that had played and returned to its pool vanished, and its key took another match | A keeper removed every surplus match | It removes only one that was never allocated | `a_surplus_match_that_has_been_allocated_keeps_its_record_and_its_key` |
 | BO6 | A match that had received the SIGTERM of a stop was allocated | It stayed `ready` until its end was recorded | The stop first frees its slot | `a_ready_match_leaves_its_pool_before_a_stop_signals_it` |
 | BO13 | `match stop --timeout 30s` killed a ready Agones match after 10 s | A keeper stops each match that is shut down in a slot | The same: no keeper sees a match without a slot | The same |
+| BR2 | A ready match that called `Shutdown` got a second SIGTERM, and SIGKILL after 10 s instead of 31 s | The same | The lifecycle notes that the program exits, and a keeper then waits | `a_keeper_does_not_stop_a_match_whose_program_shuts_down` |
 | BO7 | From the 21st game on, every allocation of a match failed with 400 | The annotations of allocations add up, as in Agones, until the record is too large | A match that returns with over 24 KiB of them is replaced | `replaces_a_reused_match_that_is_full_of_earlier_annotations` |
 | BO17 | After a restore, an earlier key got tokens for the game of a later one | The restored lifecycle lacks the return to the pool | A key of an unverified match gets `conflict` | `a_key_from_before_a_data_loss_does_not_get_a_match_that_may_have_been_reused` |
 | BO15 | The example matchmaker forgot the players of a match that played on | It ignored `is_final` | It waits for the final event | None |

@@ -143,6 +143,8 @@ fn merge_report(
         return;
     }
     (lifecycle.sdk_version, lifecycle.allocation_count) = (report.version, report.allocation_count);
+    lifecycle.is_exiting |=
+        report.state == GameServerState::Shutdown && lifecycle.phase != Phase::Shutdown;
     lifecycle.phase = match report.state {
         _ if lifecycle.phase == Phase::Shutdown => Phase::Shutdown,
         GameServerState::Scheduled => lifecycle.phase,

@@ -10,7 +10,8 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use understudy_arbiter::Versioned;
 use understudy_operator::api::{
-    ApiError, ErrorCode, MatchInfo, MatchState, Phase, PoolInfo, StartMatchRequest,
+    ApiError, ErrorCode, MatchInfo, MatchState, PARTITION_NOTICE, Phase, PoolInfo,
+    StartMatchRequest,
 };
 use understudy_protocol::ids::{AgentId, MatchId, Revision};
 use understudy_protocol::records::MatchRecord;
@@ -273,8 +274,9 @@ impl<F: Fleet> Keeper<F> {
             }
             Ok(summary) => (FailureKind::Start, describe_early_exit(&summary)),
             Err(error) => match error.code {
+                ErrorCode::ArbiterUnavailable => return Err(error.into()),
                 // That says nothing about the template, and the attempt of another keeper may succeed.
-                ErrorCode::ArbiterUnavailable | ErrorCode::HostUnavailable => {
+                ErrorCode::HostUnavailable if error.message.contains(PARTITION_NOTICE) => {
                     return Err(error.into());
                 }
                 ErrorCode::NoCapacity => (FailureKind::Capacity, error.message),
@@ -353,6 +355,8 @@ impl<F: Fleet> Keeper<F> {
                         arbiter.commit_transaction(transaction).await?;
                     }
                 }
+                // Its SDK server sends the signals, with a longer grace period. A later plan frees the slot.
+                Some(summary) if current.value.is_exiting && !is_over(&summary) => return Ok(()),
                 Some(summary) if summary.ended_at.is_none() || current.value.is_retired => {
                     match self.fleet.stop_match(&summary, current.value.is_retired).await {
                         // Another keeper has removed it.

@@ -47,6 +47,9 @@ pub struct Lifecycle {
     /// Whether the match only counts as allocated because the arbiter may have lost its allocation.
     #[serde(skip_serializing_if = "is_default")]
     pub is_unverified: bool,
+    /// Whether the program has begun the shutdown of the match.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_exiting: bool,
     /// It is absent until the match has a record.
     pub(crate) match_id: Option<MatchId>,
     #[serde(skip_serializing_if = "is_default")]

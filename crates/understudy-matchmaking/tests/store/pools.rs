@@ -2,7 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use understudy_operator::api::{AllocateRequest, ErrorCode, UpdatePoolRequest};
+use understudy_matchmaking::{Lifecycle, StoreError};
+use understudy_operator::api::{AllocateRequest, ErrorCode, Phase, UpdatePoolRequest};
 use understudy_testing::wait_until_async;
 
 use crate::support::{
@@ -120,4 +121,38 @@ async fn a_late_request_undoes_no_later_change() {
     agent.create_pool(1, "/server").await;
     let error = retry_call(|| agent.store.remove_pool(POOL, Some(3))).await.unwrap_err();
     assert_eq!(find_code(&error), Some(ErrorCode::Conflict));
+}
+
+#[tokio::test]
+async fn reports_a_template_whose_host_is_unavailable() {
+    let server = BuiltinServer::start_server();
+    let [agent] = connect_agents(&server.get_config()).await;
+    agent.start_keepers();
+    agent.create_pool(1, "/unavailable").await;
+    agent
+        .wait_for_pool(|pool| pool.failure.as_ref().is_some_and(|it| it.reason == "host a is down"))
+        .await;
+}
+
+#[tokio::test]
+async fn a_keeper_does_not_stop_a_match_whose_program_shuts_down() {
+    let server = BuiltinServer::start_server();
+    let [agent] = connect_agents(&server.get_config()).await;
+    agent.start_keepers();
+    agent.create_pool(2, "/server").await;
+    agent.wait_for_pool(|pool| pool.ready_count == 2).await;
+    let names = Vec::from_iter(agent.list_running_matches().await.into_keys());
+    for (name, is_exiting) in names.iter().zip([true, false]) {
+        let id = agent.read_record(name).await.value.descriptor.id;
+        let shut_down = |lifecycle: &mut Lifecycle| {
+            (lifecycle.phase, lifecycle.is_exiting) = (Phase::Shutdown, is_exiting);
+            Ok::<_, StoreError>(())
+        };
+        retry_call(|| agent.store.update_lifecycle(name, id, shut_down)).await.unwrap();
+    }
+    // Each plan that finds the second match also finds the first.
+    agent.wait_for_pool(|pool| pool.ready_count == 1).await;
+    assert!(agent.read_record(&names[0]).await.value.end.is_none());
+    retry_call(|| agent.end_match(&names[0])).await.unwrap();
+    agent.wait_for_pool(|pool| pool.ready_count == 2).await;
 }

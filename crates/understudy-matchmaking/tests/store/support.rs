@@ -17,8 +17,8 @@ use understudy_arbiter::{
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_matchmaking::{EventStart, Fleet, MatchStore, Observation, StoreError, run_keepers};
 use understudy_operator::api::{
-    AllocateRequest, ApiError, CreatePoolRequest, ErrorCode, Event, MatchInfo, PoolInfo,
-    StartMatchRequest,
+    AllocateRequest, ApiError, CreatePoolRequest, ErrorCode, Event, MatchInfo, PARTITION_NOTICE,
+    PoolInfo, StartMatchRequest,
 };
 use understudy_protocol::ids::{AgentId, Epoch, MatchId};
 use understudy_protocol::program::ExitStatus;
@@ -85,7 +85,7 @@ pub async fn retry_call<T, E: Into<StoreError>, F: Future<Output = Result<T, E>>
     }
 }
 
-/// `program` is `/failing` for a start that fails, and `/blocking` for one that waits for `Shared::gate`.
+/// `program` is `/failing` or `/unavailable` for a start that fails, and `/blocking` for one that waits for `Shared::gate`.
 pub fn create_template(program: &str) -> StartMatchRequest {
     let labels = BTreeMap::from([("program".into(), program.into())]);
     StartMatchRequest {
@@ -335,7 +335,10 @@ impl Fleet for TestAgent {
     ) -> Result<MatchInfo, ApiError> {
         self.shared.start_count.fetch_add(1, Ordering::SeqCst);
         if self.is_partitioned.load(Ordering::SeqCst) {
-            return Err(ErrorCode::HostUnavailable.create_error("this host may be partitioned"));
+            return Err(ErrorCode::HostUnavailable.create_error(PARTITION_NOTICE));
+        }
+        if request.program == "/unavailable" {
+            return Err(ErrorCode::HostUnavailable.create_error("host a is down"));
         }
         if request.program == "/failing" {
             return Err(ErrorCode::ProgramFailed.create_error("the map is missing"));
