@@ -145,7 +145,8 @@ pub(super) fn summarize_match(
         // That release writes no manifest.
         has_unsaved_results: state == MatchState::Ended
             && !has_member_of_class(record, hosts, is_previous_release)
-            && record.end.as_ref().is_some_and(|end| end.manifest.is_none()),
+            && (record.end.as_ref())
+                .is_some_and(|end| end.manifest.as_ref().is_none_or(|it| it.files.is_err())),
         has_unverified_files: (record.end.as_ref().and_then(|end| end.manifest.as_ref()))
             .is_some_and(|manifest| manifest.has_unverified_files),
     }

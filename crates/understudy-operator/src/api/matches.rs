@@ -94,7 +94,7 @@ pub struct MatchInfo {
     /// How the program ended: `{"exited": CODE}`, `{"signaled": SIGNAL}` or `{"aborted": REASON}`.
     #[schema(value_type = Option<Object>)]
     pub exit_status: Option<ExitStatus>,
-    /// Whether the match has ended, and too few disks have synced its results so far.
+    /// Whether the match has ended, and too few disks have synced its results so far, or no member could export its files.
     #[serde(default)]
     pub has_unsaved_results: bool,
     /// Whether the final files come from one member, and no second has confirmed them.

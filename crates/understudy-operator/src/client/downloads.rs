@@ -44,6 +44,13 @@ impl ApiClient {
         })
     }
 
+    /// Returns once the files of the match can be downloaded, and otherwise fails with the cause. It waits for as
+    /// long as an export or a copy advances.
+    pub async fn wait_for_files(&self, name: &str) -> Result<(), ClientError> {
+        let request = self.create_match_request(Method::GET, name, "/files").await?;
+        self.open_download(&request).await.map(drop)
+    }
+
     /// Replaces the content of `output` with a tar archive of the files that the match has written.
     pub async fn download_files(&self, name: &str, output: &mut File) -> Result<(), ClientError> {
         let request = self.create_match_request(Method::GET, name, "/files").await?;

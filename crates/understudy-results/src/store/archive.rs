@@ -12,6 +12,7 @@ use understudy_protocol::records::ResultDigest;
 use super::MatchCopy;
 use super::chunk::{ChunkKey, HEADER_BYTES, MAX_PAYLOAD_BYTES, create_damage_error, read_span};
 use super::directory::{Directory, parse_identifier};
+use super::plain_file::PlainFile;
 use crate::{Archive, ArchiveOrigin, ByteRanges};
 
 const KIND: &str = "files";
@@ -49,11 +50,17 @@ pub(super) struct ArchiveFile {
     pub is_marked: bool,
     /// The chunks whose latest read has failed.
     pub damaged_ranges: ByteRanges,
+    /// Present if the archive is a file of an earlier release, which is never renamed.
+    plain_file: Option<Arc<PlainFile>>,
 }
 
 impl ArchiveFile {
     fn new(id: u64, archive: Archive) -> Self {
-        Self { id, archive, is_marked: false, damaged_ranges: ByteRanges::new() }
+        Self { id, archive, is_marked: false, damaged_ranges: ByteRanges::new(), plain_file: None }
+    }
+
+    pub fn from_plain_file(archive: Archive, file: PlainFile) -> Self {
+        Self { plain_file: Some(Arc::new(file)), ..Self::new(fastrand::u64(..), archive) }
     }
 
     pub fn is_intact(&self) -> bool {
@@ -82,6 +89,9 @@ impl ArchiveFile {
     }
 
     pub fn get_path(&self, directory: &Directory) -> PathBuf {
+        if let Some(file) = &self.plain_file {
+            return file.path.clone();
+        }
         let Archive {
             origin,
             stream_lengths: [console_length, recording_length],
@@ -106,7 +116,9 @@ impl ArchiveFile {
 
     /// Keeps a later run of the agent from counting the archive. If this fails, that run finds the damage again.
     pub fn mark_as_damaged(&self, directory: &Directory) {
-        let _ = fs::rename(self.get_path(directory), self.get_marked_path(directory));
+        if self.plain_file.is_none() {
+            let _ = fs::rename(self.get_path(directory), self.get_marked_path(directory));
+        }
     }
 
     pub fn is_present(&self, directory: &Directory) -> bool {
@@ -123,6 +135,9 @@ impl ArchiveFile {
 
     /// Returns the verified payload of the chunk that begins at `offset`.
     pub fn read_chunk(&self, directory: &Directory, offset: u64) -> io::Result<Vec<u8>> {
+        if let Some(file) = &self.plain_file {
+            return file.read_block(offset);
+        }
         let end = self.archive.digest.length.min(offset + MAX_PAYLOAD_BYTES as u64);
         let position = offset / MAX_PAYLOAD_BYTES as u64 * ENCODED_CHUNK_BYTES;
         let positions = position..position + HEADER_BYTES as u64 + (end - offset);

@@ -36,6 +36,8 @@ pub struct MatchCopy {
     is_loaded: AtomicBool,
     /// Whether the copy is in the queue of the writer thread.
     pub(super) is_queued: AtomicBool,
+    /// Whether it is in that of the threads for floods.
+    pub(super) is_flood_queued: AtomicBool,
     has_write_fault: AtomicBool,
     /// Whether the archives must be read back: after a restart, and after a read has found damage.
     needs_archive_check: AtomicBool,
@@ -62,6 +64,7 @@ impl MatchCopy {
             load_lock: Mutex::default(),
             is_loaded: AtomicBool::new(!is_stored),
             is_queued: AtomicBool::default(),
+            is_flood_queued: AtomicBool::default(),
             has_write_fault: AtomicBool::default(),
             needs_archive_check: AtomicBool::new(is_stored),
             needs_repair: AtomicBool::default(),
@@ -150,6 +153,11 @@ impl MatchCopy {
             self.request_repair();
         }
         result
+    }
+
+    /// Returns whether a stream needs a writer of its own. A disk that refuses writes would only keep that busy.
+    pub(super) fn is_flooded(&self) -> bool {
+        self.streams.iter().any(StreamCopy::is_flooded) && !self.has_write_fault.load(Relaxed)
     }
 
     pub(super) fn write_buffers(&self) {

@@ -1,4 +1,5 @@
 //! Imports the directory that an earlier release has stored for a match. That directory is only read.
+//! If the disk lacks ample room, or the import fails, its files are served in place until the next start.
 //!
 //! | File | Content |
 //! |---|---|
@@ -11,38 +12,68 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::records::ResultDigest;
 
+use super::archive::ArchiveFile;
 use super::chunk::read_span;
 use super::directory::{list_file_names, parse_identifier};
+use super::plain_file::PlainFile;
 use super::{DigestWriter, MAX_READ_BYTES, MatchCopy};
 use crate::{Archive, ArchiveOrigin, Stream};
 
 /// The file with the names and lengths of the imported files. A rollback can add to them.
 const MARKER_NAME: &str = "imported";
 
+/// An import leaves this much space for new results, or a quarter of the disk if that is less.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
+
+/// The size of the imports that are running or about to, which the free space does not show yet.
+static PENDING_BYTE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Copy,
+    InPlace,
+}
+
 pub(super) fn import_directory(
     copy: &MatchCopy,
     source: &Path,
     report_progress: &dyn Fn(),
 ) -> io::Result<()> {
-    let (names, mut listing) = (list_file_names(source)?, String::new());
+    let (names, mut listing, mut byte_count) = (list_file_names(source)?, String::new(), 0);
     for name in &names {
-        listing += &format!("{name} {}\n", fs::symlink_metadata(source.join(name))?.len());
+        let length = fs::symlink_metadata(source.join(name))?.len();
+        listing += &format!("{name} {length}\n");
+        byte_count += length;
     }
     let marker_path = copy.directory.path.join(MARKER_NAME);
     if names.is_empty() || fs::read(&marker_path).is_ok_and(|it| it == listing.as_bytes()) {
         return Ok(());
     }
-    copy.directory.create_directory()?;
-    for stream in Stream::ALL {
-        import_stream(copy, stream, source, &names, report_progress)?;
-    }
-    for name in &names {
-        import_archive(copy, source, name, &names, report_progress)?;
-    }
-    fs::write(marker_path, listing)
+    let import_parts = |mode| {
+        for stream in Stream::ALL {
+            import_stream(copy, stream, source, &names, mode, report_progress)?;
+        }
+        (names.iter())
+            .try_for_each(|it| import_archive(copy, source, it, &names, mode, report_progress))
+    };
+    let pending_bytes = PENDING_BYTE_COUNT.fetch_add(byte_count, Relaxed) + byte_count;
+    let space = copy.directory.measure_space();
+    let reserved_bytes =
+        space.map_or(0, |(_, total_bytes)| MAX_RESERVED_BYTES.min(total_bytes / 4));
+    let result = (copy.require_space(pending_bytes + reserved_bytes))
+        .and_then(|()| copy.directory.create_directory())
+        .and_then(|()| import_parts(Mode::Copy))
+        .and_then(|()| fs::write(marker_path, listing));
+    PENDING_BYTE_COUNT.fetch_sub(byte_count, Relaxed);
+    result.or_else(|error| {
+        tracing::info!(path = %source.display(), %error, "the results are served without an import");
+        import_parts(Mode::InPlace)
+    })
 }
 
 fn import_stream(
@@ -50,6 +81,7 @@ fn import_stream(
     stream: Stream,
     source: &Path,
     names: &[String],
+    mode: Mode,
     report_progress: &dyn Fn(),
 ) -> io::Result<()> {
     let target = &copy.streams[stream as usize];
@@ -69,15 +101,26 @@ fn import_stream(
                 length = length.min(valid_length);
             }
         }
-        for position in (0..length).step_by(MAX_READ_BYTES as usize) {
-            let bytes = read_span(&file, position..length.min(position + MAX_READ_BYTES))?;
-            target.write_bytes(start + position, &bytes)?;
-            report_progress();
+        match mode {
+            Mode::Copy => {
+                for position in (0..length).step_by(MAX_READ_BYTES as usize) {
+                    let bytes = read_span(&file, position..length.min(position + MAX_READ_BYTES))?;
+                    target.write_bytes(start + position, &bytes)?;
+                    report_progress();
+                }
+            }
+            Mode::InPlace => {
+                let file = PlainFile::index_file(source.join(name), length, report_progress)?;
+                target.add_plain_file(start, file);
+            }
         }
         // The earlier release has served these bytes.
         target.record_saved_length(if length > 0 { start + length } else { 0 }, false);
     }
-    target.sync_stream(report_progress)
+    match mode {
+        Mode::Copy => target.sync_stream(report_progress),
+        Mode::InPlace => Ok(()),
+    }
 }
 
 fn is_of_this_boot(run_name: &str) -> bool {
@@ -127,6 +170,7 @@ fn import_archive(
     source: &Path,
     name: &str,
     names: &[String],
+    mode: Mode,
     report_progress: &dyn Fn(),
 ) -> io::Result<()> {
     let unsynced_parts = name.strip_suffix(".unsynced").and_then(|it| it.rsplit_once('.'));
@@ -144,7 +188,27 @@ fn import_archive(
         _ => None,
     };
     let Some(origin) = origin else { return Ok(()) };
-    let (path, mut writer) = (source.join(name), copy.create_archive()?);
+    let path = source.join(name);
+    // It returns nothing for an archive that is damaged, or that the copy has already.
+    let describe_archive = |digest: ResultDigest| {
+        if !expected_hashes.is_empty()
+            && !expected_hashes.iter().any(|it| it.starts_with(&digest.hash))
+        {
+            tracing::warn!(path = %path.display(), "the archive does not match its hash, and is not imported");
+            return None;
+        }
+        let archive = Archive { origin, stream_lengths: [0; 2], digest, is_imported: true };
+        (!copy.get_inventory().archives.contains(&archive)).then_some(archive)
+    };
+    // A directory has no archive that could be served.
+    if mode == Mode::InPlace && origin != ArchiveOrigin::Directory {
+        let file = PlainFile::index_file(path.clone(), u64::MAX, report_progress)?;
+        if let Some(archive) = describe_archive(file.digest.clone()) {
+            copy.archives.add_file(ArchiveFile::from_plain_file(archive, file));
+        }
+        return Ok(());
+    }
+    let mut writer = copy.create_archive()?;
     let mut output =
         ImportWriter { output: &mut writer, hasher: DigestWriter::default(), report_progress };
     if origin == ArchiveOrigin::Directory {
@@ -155,17 +219,8 @@ fn import_archive(
     } else {
         io::copy(&mut File::open(&path)?, &mut output)?;
     }
-    let digest = output.hasher.finish_digest();
-    if !expected_hashes.is_empty() && !expected_hashes.iter().any(|it| it.starts_with(&digest.hash))
-    {
-        tracing::warn!(path = %path.display(), "the archive does not match its hash, and is not imported");
-        return Ok(());
-    }
-    let archive = Archive { origin, stream_lengths: [0; 2], digest, is_imported: true };
-    match copy.get_inventory().archives.contains(&archive) {
-        true => Ok(()),
-        false => writer.commit_archive(archive, report_progress),
-    }
+    let archive = describe_archive(output.hasher.finish_digest());
+    archive.map_or(Ok(()), |archive| writer.commit_archive(archive, report_progress))
 }
 
 struct ImportWriter<'a> {

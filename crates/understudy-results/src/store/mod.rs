@@ -1,6 +1,7 @@
 //! The results on the disk of one host: the directory `results/ID/` for each match.
 //!
-//! An append only fills a buffer. One thread writes the buffers, and another syncs them.
+//! An append only fills a buffer. One thread writes the buffers, and another syncs them. Further threads
+//! write those of streams that grow too fast for that.
 
 mod archive;
 mod archive_set;
@@ -9,6 +10,7 @@ mod chunk;
 mod copy;
 mod directory;
 mod import;
+mod plain_file;
 mod stream;
 
 use std::collections::{BTreeSet, HashMap};
@@ -19,7 +21,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use understudy_protocol::ids::MatchId;
 
 pub use self::archive::{ArchiveWriter, DigestWriter};
@@ -34,6 +36,10 @@ pub const MAX_READ_BYTES: u64 = 1 << 20;
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Hashing limits a thread to less than the shards of a host can release together.
+const FLOOD_THREAD_COUNT: usize = 8;
+
+type WriteQueue = mpsc::Sender<Arc<MatchCopy>>;
 type Copies = RwLock<HashMap<MatchId, Arc<MatchCopy>>>;
 
 /// The copies on one host.
@@ -44,7 +50,9 @@ pub struct Store {
     copies: Arc<Copies>,
     buffered_byte_count: Arc<AtomicUsize>,
     /// It has at most one entry for each copy.
-    write_queue: mpsc::Sender<Arc<MatchCopy>>,
+    write_queue: WriteQueue,
+    /// It has the same bound.
+    flood_queue: Arc<WriteQueue>,
 }
 
 fn run_writer(queue: mpsc::Receiver<Arc<MatchCopy>>) {
@@ -54,6 +62,23 @@ fn run_writer(queue: mpsc::Receiver<Arc<MatchCopy>>) {
             copy.is_queued.store(false, Ordering::SeqCst);
             copy.write_buffers();
         }
+    }
+}
+
+fn queue_flood(queue: &WriteQueue, copy: &Arc<MatchCopy>) {
+    if copy.is_flooded() && !copy.is_flood_queued.swap(true, Ordering::SeqCst) {
+        // The writers end only when the store is dropped.
+        let _ = queue.send(copy.clone());
+    }
+}
+
+fn run_flood_writer(receiver: &Mutex<mpsc::Receiver<Arc<MatchCopy>>>, queue: &Weak<WriteQueue>) {
+    loop {
+        let Ok(copy) = receiver.lock().recv() else { return };
+        copy.write_buffers();
+        // Clearing it earlier would let one copy occupy all threads.
+        copy.is_flood_queued.store(false, Ordering::SeqCst);
+        queue.upgrade().inspect(|queue| queue_flood(queue, &copy));
     }
 }
 
@@ -75,9 +100,22 @@ impl Store {
         thread::Builder::new()
             .name("results-sync".into())
             .spawn(|| run_maintenance(weak_copies))?;
+        let (sender, receiver) = mpsc::channel();
+        let flood_queue = Arc::new(sender);
+        for receiver in std::iter::repeat_n(Arc::new(Mutex::new(receiver)), FLOOD_THREAD_COUNT) {
+            let builder = thread::Builder::new().name("results-flood".into());
+            let queue = Arc::downgrade(&flood_queue);
+            builder.spawn(move || run_flood_writer(&receiver, &queue))?;
+        }
         let legacy_root = state_directory.join("matches");
-        let store =
-            Self { root, legacy_root, copies, buffered_byte_count: Arc::default(), write_queue };
+        let store = Self {
+            root,
+            legacy_root,
+            copies,
+            buffered_byte_count: Arc::default(),
+            write_queue,
+            flood_queue,
+        };
         store.open_stored_copies().map(|()| store)
     }
 
@@ -129,6 +167,7 @@ impl Store {
         if !copy.streams[stream as usize].append_bytes(offset, bytes) && copy.request_repair() {
             tracing::error!(%match_id, ?stream, offset, "the disk is too slow; this copy has a gap");
         }
+        queue_flood(&self.flood_queue, &copy);
         self.queue_write(copy);
     }
 

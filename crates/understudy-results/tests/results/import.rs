@@ -62,6 +62,33 @@ fn imports_the_results_of_the_previous_release_once_and_never_changes_them() {
 }
 
 #[test]
+fn results_whose_import_fails_are_served_in_place_and_each_read_is_verified() {
+    let (state, directory) = create_state(Some("member"));
+    fs::create_dir(state.path().join("results")).unwrap();
+    fs::write(state.path().join(format!("results/{MATCH_ID}")), "not a directory").unwrap();
+    let (files, (_store, copy)) = (read_files(&directory), open_copy(state.path()));
+    let inventory = copy.get_inventory();
+    assert!(!inventory.is_partial);
+    for (stream, actual) in Stream::ALL.into_iter().zip(&inventory.streams) {
+        let expected = &files[&directory.join(stream.get_file_name())];
+        assert!(read_prefix(&copy, stream) == *expected);
+        assert_eq!(copy.read_bytes(stream, 3..7).unwrap(), expected[3..7]);
+        assert_eq!(actual.synced, std::iter::once(0..expected.len() as u64).collect());
+    }
+    let (archive_path, expected) =
+        files.iter().find(|(path, _)| path.extension() == Some("tar".as_ref())).unwrap();
+    assert!(read_archive(&copy, &inventory.archives[0]).unwrap() == *expected);
+
+    for path in [archive_path, &directory.join("console")] {
+        fs::write(path, Vec::from_iter(files[path].iter().map(|byte| !byte))).unwrap();
+    }
+    read_archive(&copy, &inventory.archives[0]).unwrap_err();
+    copy.read_bytes(Stream::Console, 0..10).unwrap_err();
+    assert!(copy.take_repair_request() && copy.find_gap(Stream::Console, 0..10) == Some(0..10));
+    assert!(read_files(&directory).keys().eq(files.keys()));
+}
+
+#[test]
 fn imports_nothing_that_fails_the_checksums_of_the_previous_release() {
     let (state, directory) = create_state(Some("member"));
     let files = read_files(&directory);

@@ -162,6 +162,26 @@ fn a_full_buffer_drops_only_the_bytes_of_a_flood() {
 }
 
 #[test]
+fn a_flood_does_not_wait_for_the_writes_of_other_matches() {
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_copy(directory.path());
+    // The threads for ordinary writes and syncs block when they read the name of the other match.
+    let other_directory = store.get_root().join(MatchId(2).to_string());
+    fs::create_dir(&other_directory).unwrap();
+    mknodat(CWD, other_directory.join("name"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    store.open_copy(MatchId(2)).set_name("two");
+    store.append_bytes(MatchId(2), Stream::Console, 0, &vec![1; 512 << 10]);
+    for offset in (0..3).map(|index| index << 21) {
+        store.append_bytes(MATCH_ID, Stream::Console, offset, &vec![1; 1 << 21]);
+        let is_written =
+            || open_copy(directory.path()).1.get_length(Stream::Console) == offset + (1 << 21);
+        wait_until(is_written, Duration::from_secs(60));
+    }
+}
+
+#[test]
 fn the_saved_length_outlives_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let (store, copy) = open_copy(directory.path());

@@ -42,7 +42,7 @@ fn the_results_of_an_abort_are_served_once_they_outlive_either_host() {
         start_ticking_match(&cluster);
         cluster.signal_host(paused_host, Signal::STOP);
         assert!(
-            cluster.read_json("match stop one --timeout 0s")["exit_status"]["aborted"].is_string()
+            cluster.stop_unsaved_match("one --timeout 0s")["exit_status"]["aborted"].is_string()
         );
         cluster.expect_failure("match files one --output-dir files", "they are not saved");
 
@@ -66,7 +66,7 @@ fn the_output_has_all_steps_of_the_only_process_although_another_member_records_
     cluster.signal_host("host-1", Signal::STOP);
     kill_process(process_id, Signal::KILL).unwrap();
     cluster.signal_host("host-2", Signal::CONT);
-    assert!(cluster.read_json("match stop one --timeout 0s")["exit_status"]["aborted"].is_string());
+    assert!(cluster.stop_unsaved_match("one --timeout 0s")["exit_status"]["aborted"].is_string());
     cluster.expect_failure("match logs one", "may continue after offset");
     let earlier_output = read_stream(&get_match_directory(&cluster, "host-2"), Stream::Console);
     cluster.signal_host("host-1", Signal::CONT);
@@ -81,7 +81,7 @@ fn the_removal_of_the_only_other_host_releases_results_that_one_disk_has() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     start_ticking_match(&cluster);
     kill_hosts(&cluster, &["host-2"]);
-    cluster.run_command("match stop one --timeout 0s");
+    cluster.stop_unsaved_match("one --timeout 0s");
     cluster.expect_failure("match files one --output-dir files", "they are not saved");
     wait_until(
         || cluster.create_command("host remove host-2").output().unwrap().status.success(),
@@ -99,7 +99,7 @@ fn a_third_host_copies_the_results_of_an_aborted_match() {
     start_ticking_match(&cluster);
     cluster.signal_host("host-3", Signal::STOP);
     kill_hosts(&cluster, &["host-2"]);
-    let summary = cluster.read_json("match stop one --timeout 1s");
+    let summary = cluster.stop_unsaved_match("one --timeout 1s");
     assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
     cluster.signal_host("host-3", Signal::CONT);
     wait_for_copy(&cluster, "host-3");

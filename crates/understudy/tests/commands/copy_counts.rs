@@ -167,7 +167,7 @@ fn the_results_of_three_members_are_served_once_they_outlive_any_two_disks() {
     cluster.start_match("one", "--record");
     let obstacle = break_directory(&cluster, "host-3");
     cluster.expect_failure("match logs one", "is withheld");
-    assert_eq!(cluster.read_json("match stop one")["has_unsaved_results"], true);
+    assert_eq!(cluster.stop_unsaved_match("one")["has_unsaved_results"], true);
     cluster.expect_failure("match logs one", "fewer than 3 disks have synced it");
     cluster.expect_failure("match files one --output-dir files", "they are not saved");
 

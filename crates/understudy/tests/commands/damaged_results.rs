@@ -70,13 +70,10 @@ fn results_are_served_only_once_two_disks_have_synced_them() {
     let (output, directory) = (read_saved_output(), get_match_directory(&cluster, "host-2"));
     assert!(output.contains("\n10\n"));
     wait_until(|| read_stream(&directory, Stream::Console).len() > output.len() + 200, TIMEOUT);
-    let read_errors = |arguments| {
-        String::from_utf8(cluster.create_command(arguments).output().unwrap().stderr).unwrap()
-    };
     assert_eq!(read_saved_output(), output);
     cluster.expect_failure("match logs one", &format!("output from offset {} to", output.len()));
     cluster.expect_failure("match recording one --output live", "is not saved from offset");
-    assert!(read_errors("match stop one").contains("the results are not saved yet"));
+    cluster.stop_unsaved_match("one");
     cluster.expect_failure("match logs one", &format!("is not saved from offset {}", output.len()));
     cluster.expect_failure("match files one --output-dir files", "host host-1: File exists");
 
@@ -91,7 +88,7 @@ fn results_outlast_a_fault_of_all_disks() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
     cluster.start_match("one", MEMBER_OPTIONS);
     let paths = ["host-1", "host-2"].map(|host| break_directory(&cluster, host));
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     cluster.expect_failure("match files one --output-dir files", "they are not saved");
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     wait_for_copy(&cluster, "host-1");
@@ -338,7 +335,7 @@ fn a_member_completes_its_copy_after_the_end() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("one", MEMBER_OPTIONS);
     let obstacle = break_directory(&cluster, "host-2");
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
     fs::remove_file(obstacle).unwrap();
     wait_for_copy(&cluster, "host-2");

@@ -70,7 +70,7 @@ fn a_former_member_hands_over_the_output_of_a_match_that_has_ended_since() {
     // With a third member, the migration would be an exchange that keeps host-2.
     let cluster = add_match_with_single_copy(TestCluster::start_cluster("--hosts 3"), 2);
     cluster.run_command("match migrate one --from host-2");
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     cluster.expect_failure("host drain host-2", "File exists");
     restore_directory(&cluster, "host-3");
     cluster.run_command("host drain host-2");
@@ -112,7 +112,7 @@ fn a_download_asks_a_former_member_that_the_status_no_longer_names() {
         cluster.run_command("match migrate one");
     }
     wait_until(|| cluster.get_match("one")["history"].as_array().unwrap().len() >= 5, TIMEOUT);
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     restore_directory(&cluster, "host-4");
     assert_early_output(&cluster);
 }

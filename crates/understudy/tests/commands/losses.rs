@@ -142,7 +142,7 @@ fn a_backup_counts_the_end_that_it_records() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("one", "--primary-host host-2 --backup-host host-1");
     cluster.signal_host("host-2", Signal::KILL);
-    cluster.run_command("match stop one --timeout 1s");
+    cluster.stop_unsaved_match("one --timeout 1s");
     wait_for_metric(&cluster, r#"understudy_match_ends_total{outcome="ended"} 1"#);
 }
 

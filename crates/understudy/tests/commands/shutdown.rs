@@ -122,7 +122,7 @@ fn only_a_second_signal_discards_final_files_that_no_disk_takes() {
     cluster.start_match("one", "");
     block_copies(&cluster, "host-1", "one");
     block_copies(&cluster, "host-2", "one");
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     cluster.signal_host("host-2", Signal::TERM);
     agent.send_signal(Signal::TERM);
     agent.wait_for_log("the exit waits for a disk to take results");
@@ -138,7 +138,7 @@ fn an_agent_repeats_a_refused_export_before_it_exits() {
     let mut agent = ChildAgent::replace_agent(&cluster, "host-1");
     cluster.start_match("one", "");
     let [path, _] = ["host-1", "host-2"].map(|host| block_copies(&cluster, host, "one"));
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     cluster.signal_host("host-2", Signal::KILL);
     agent.wait_for_log("stay in the match process");
     agent.send_signal(Signal::TERM);

@@ -126,7 +126,7 @@ fn stops_a_match_that_has_no_host_for_its_repair() {
             .start_match("one", "--primary-host host-1 --backup-host host-2 --env GREETING=saved");
         let earlier_output = cluster.run_command("match logs one");
         cluster.signal_host(failed_host, Signal::KILL);
-        let summary = cluster.read_json("match stop one --timeout 1s");
+        let summary = cluster.stop_unsaved_match("one --timeout 1s");
         assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
         // The results are served once a second disk has them.
         cluster.restart_dead_agents();
@@ -162,7 +162,7 @@ server.recv(1)";
     wait_until(|| process.stat().unwrap().utime >= expected_ticks, TIMEOUT);
 
     cluster.signal_host("host-2", Signal::KILL);
-    let summary = cluster.read_json("match stop one --timeout 5s");
+    let summary = cluster.stop_match("one --timeout 5s");
     assert!(summary["exit_status"]["aborted"].is_string(), "{summary}");
     // The hang timeout that ends the step is in CPU time, so it can outlast the wait of a download.
     // A download that fails meanwhile must not give up the files.
@@ -219,7 +219,7 @@ fn stops_a_match_whose_processes_both_hang() {
         let cluster = TestCluster::start_cluster("--hosts 2");
         start_reporting_match(&cluster);
         let processes = ["host-1", "host-2"].map(|host| cluster.signal_process(host, Signal::STOP));
-        assert!(cluster.read_json("match stop one --timeout 0s")["ended_at"].is_string());
+        assert!(cluster.stop_unsaved_match("one --timeout 0s")["ended_at"].is_string());
         cluster.expect_failure("match files one --output-dir files", "process does not answer");
         if should_remove {
             cluster.run_command("match remove one");
@@ -296,7 +296,7 @@ fn an_aborted_match_keeps_the_tail_of_its_output() {
     };
     wait_until(|| read_end().contains("reached its quota"), TIMEOUT);
     cluster.signal_host(get_text(&cluster.get_match("one")["backup"]), Signal::KILL);
-    cluster.run_command("match stop one --timeout 1s");
+    cluster.stop_unsaved_match("one --timeout 1s");
     cluster.restart_dead_agents();
     assert!(read_end().contains("bytes omitted]"));
 }

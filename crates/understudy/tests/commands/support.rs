@@ -101,6 +101,26 @@ impl TestCluster {
         serde_json::from_value(self.read_json(arguments)).unwrap()
     }
 
+    /// Runs `match stop`, which must fail exactly if the results are not saved, and returns the summary.
+    #[track_caller]
+    pub fn stop_match(&self, arguments: &str) -> Value {
+        let output =
+            self.create_command(&format!("match stop --json {arguments}")).output().unwrap();
+        let summary: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let has_error = String::from_utf8_lossy(&output.stderr).contains("results are not saved");
+        assert_eq!(summary["has_unsaved_results"], has_error, "{output:?}");
+        assert_eq!(output.status.code(), Some(has_error.into()), "{output:?}");
+        summary
+    }
+
+    /// Does the same for a match whose results cannot be saved.
+    #[track_caller]
+    pub fn stop_unsaved_match(&self, arguments: &str) -> Value {
+        let summary = self.stop_match(arguments);
+        assert_eq!(summary["has_unsaved_results"], true, "{summary}");
+        summary
+    }
+
     #[track_caller]
     pub fn expect_failure(&self, arguments: &str, expected_text: &str) {
         expect_failure(&mut self.create_command(arguments), expected_text);

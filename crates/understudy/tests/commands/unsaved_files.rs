@@ -56,7 +56,7 @@ fn output_that_no_disk_has_taken_outlasts_the_replacement_of_the_backup() {
             .any(|it| it["process_id"].as_i64().is_some_and(|id| id != i64::from(process_id)))
     };
     wait_until(has_new_process, TIMEOUT);
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     cluster.expect_failure("match logs one", "No space left on device");
 
     fs::remove_file(marker_path).unwrap();
@@ -71,7 +71,7 @@ fn a_failed_sync_is_not_repeated_and_trusted() {
     let (cluster, marker_path) = start_with_faulty_disks("SYNC_MARKER_PATH");
     fs::write(&marker_path, "").unwrap();
     cluster.start_match("one", MEMBER_OPTIONS);
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     for _ in 0..3 {
         cluster.expect_failure("match logs one", "is not saved from offset 0");
         cluster.expect_failure("match files one --output-dir files", "Input/output error");
@@ -89,7 +89,7 @@ fn stop_with_hung_disks() -> (TestCluster, PathBuf) {
     let (cluster, marker_path) = start_with_faulty_disks("HANG_MARKER_PATH");
     cluster.start_match("one", MATCH_OPTIONS);
     fs::write(&marker_path, "").unwrap();
-    cluster.run_command("match stop one --timeout 60s");
+    cluster.stop_unsaved_match("one --timeout 60s");
     wait_until(|| read_log(&cluster).contains("stay in the match process"), TIMEOUT);
     (cluster, marker_path)
 }
@@ -116,7 +116,7 @@ fn final_files_are_saved_after_all_disks_have_hung() {
 /// Stops a match whose files only the process on host-1 keeps, until the returned file is removed.
 fn stop_with_one_process(cluster: &TestCluster) -> PathBuf {
     let [path, _] = ["host-1", "host-2"].map(|host| break_directory(cluster, host));
-    cluster.run_command("match stop one --timeout 60s");
+    cluster.stop_unsaved_match("one --timeout 60s");
     kill_hosts(cluster, &["host-2"]);
     path
 }
@@ -178,7 +178,7 @@ fn the_death_of_one_process_leaves_the_files_of_the_other() {
     cluster.start_match("one", MATCH_OPTIONS);
     let process_id = cluster.signal_process("host-1", Signal::CONT);
     let paths = ["host-1", "host-2"].map(|host| break_directory(&cluster, host));
-    cluster.run_command("match stop one --timeout 60s");
+    cluster.stop_unsaved_match("one --timeout 60s");
     rustix::process::kill_process(process_id, Signal::KILL).unwrap();
     wait_until(|| !is_process_alive(process_id), TIMEOUT);
     fs::remove_file(&paths[0]).unwrap();
@@ -214,6 +214,6 @@ fn unwritten_output_of_a_match_without_a_directory_is_released() {
     cluster.start_match("one", MEMBER_OPTIONS);
     wait_until(|| read_log(&cluster).contains("cannot store results"), TIMEOUT);
     assert!(!get_match_directory(&cluster, "host-1").exists());
-    cluster.run_command("match stop one --timeout 60s");
+    cluster.stop_unsaved_match("one --timeout 60s");
     wait_until(|| read_log(&cluster).contains("removed the results of a match"), TIMEOUT);
 }

@@ -4,6 +4,7 @@
 //! marks the pages of a failed writeback as clean, so a second sync would succeed without storing them.
 //! A chunk without payload records that a commit quorum has synced the stream up to its offset.
 
+mod plain;
 mod replace;
 mod scan;
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use understudy_protocol::records::ResultDigest;
 
+use self::plain::PlainParts;
 use super::buffer::Buffer;
 use super::chunk::{
     Chunk, ChunkKey, MAX_PAYLOAD_BYTES, create_damage_error, is_resource_shortage, read_span,
@@ -35,6 +37,9 @@ const MAX_RUN_BYTES: u64 = 256 << 10;
 /// this long. A host with 600 replicas then makes 20 syncs a second for their output.
 const MAX_UNSYNCED_BYTES: usize = 512 << 10;
 const MAX_UNSYNCED_TIME: Duration = Duration::from_secs(30);
+
+/// The buffered bytes from which a stream is written without delay.
+const MIN_FLOOD_BYTES: usize = 2 * MAX_UNSYNCED_BYTES;
 
 /// Chunks that follow each other both in a file and in the stream. Empty ones may be among them.
 #[derive(Clone, PartialEq, Eq)]
@@ -69,6 +74,7 @@ struct State {
     index: RangeMap<u64, Run>,
     /// A subset of `index`.
     synced: ByteRanges,
+    plain: PlainParts,
     /// The bytes that another host is known to have synced.
     remote: ByteRanges,
     length: u64,
@@ -95,7 +101,11 @@ impl State {
 
     fn list_stored_ranges(&self) -> ByteRanges {
         let written_ranges = self.index.iter().map(|(range, _)| range);
-        written_ranges.chain(self.buffer.get_ranges().iter()).cloned().collect()
+        written_ranges
+            .chain(self.buffer.get_ranges().iter())
+            .chain(self.plain.ranges.iter())
+            .cloned()
+            .collect()
     }
 }
 
@@ -132,6 +142,7 @@ impl StreamCopy {
             buffer: Buffer::new(total_bytes),
             index: RangeMap::new(),
             synced: ByteRanges::new(),
+            plain: PlainParts::default(),
             remote: ByteRanges::new(),
             length: 0,
             saved_length: 0,
@@ -324,6 +335,12 @@ impl StreamCopy {
             || state.unsynced_since.is_some_and(|time| time.elapsed() >= MAX_UNSYNCED_TIME)
     }
 
+    /// Returns whether the stream buffers so much that it cannot wait for its turn.
+    pub fn is_flooded(&self) -> bool {
+        let state = self.state.lock();
+        state.buffer.get_byte_count() >= MIN_FLOOD_BYTES && state.find_unwritten_range().is_some()
+    }
+
     pub fn has_unwritten_bytes(&self) -> bool {
         self.state.lock().find_unwritten_range().is_some()
     }
@@ -345,7 +362,14 @@ impl StreamCopy {
                 bytes.extend_from_slice(part);
                 continue;
             }
-            let Some((range, run)) = state.index.get_key_value(&offset) else { break };
+            let Some((range, run)) = state.index.get_key_value(&offset) else {
+                drop(state);
+                match &self.read_plain_file(offset..end)?[..] {
+                    [] => break,
+                    part => bytes.extend_from_slice(part),
+                }
+                continue;
+            };
             let (range, run) = (offset..range.end.min(end), run.clone());
             drop(state);
             if let Err(error) = self.read_run(&run, range.clone(), &mut bytes) {
@@ -417,7 +441,13 @@ impl StreamCopy {
 
     pub fn find_gap(&self, range: Range<u64>) -> Option<Range<u64>> {
         let state = self.state.lock();
-        state.index.gaps(&range).find_map(|gap| state.buffer.get_ranges().gaps(&gap).next())
+        state.index.gaps(&range).find_map(|gap| {
+            state
+                .buffer
+                .get_ranges()
+                .gaps(&gap)
+                .find_map(|gap| state.plain.ranges.gaps(&gap).next())
+        })
     }
 
     pub fn discard_buffer(&self) {
@@ -428,7 +458,7 @@ impl StreamCopy {
         let state = self.state.lock();
         StreamInventory {
             stored: state.list_stored_ranges(),
-            synced: state.synced.clone(),
+            synced: &state.synced | &state.plain.ranges,
             length: state.length,
             saved_length: state.saved_length,
             digest: state.digest.clone(),
@@ -474,6 +504,7 @@ impl StreamCopy {
         let mut state = self.state.lock();
         state.buffer.remove_range(0..u64::MAX);
         state.forget_range(0..u64::MAX);
+        state.plain.ranges.clear();
         (state.written_saved_length, state.unsynced_since) = (0, None);
         drop(state);
         file_ids.iter().try_for_each(|id| fs::remove_file(self.get_path(*id)))

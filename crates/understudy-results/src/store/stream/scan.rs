@@ -33,6 +33,10 @@ impl StreamCopy {
         for id in self.list_file_ids().unwrap_or_default() {
             let _ = File::open(self.get_path(id)).and_then(|file| drop_cached_pages(&file));
         }
+        let plain_files = self.state.lock().plain.files.clone();
+        for (_, plain_file) in plain_files {
+            let _ = File::open(&plain_file.path).and_then(|file| drop_cached_pages(&file));
+        }
     }
 
     /// Requests a scan and returns false if a file of the index has been removed or truncated since the latest one.

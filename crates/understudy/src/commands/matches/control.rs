@@ -122,14 +122,24 @@ pub async fn signal_match(client: &ApiClient, arguments: SignalArguments) -> Res
 }
 
 pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<()> {
-    let summary = client.stop_match(&arguments.name, *arguments.timeout).await?;
-    warn_of_undecided_votes(&summary);
+    let (name, mut cause) = (&arguments.name, String::new());
+    let mut summary = client.stop_match(name, *arguments.timeout).await?;
+    // The request returns after a few seconds, although a large export may still advance.
     if summary.has_unsaved_results {
-        eprintln!(
-            "warning: the results are not saved yet; keep the hosts running until `match files` succeeds"
+        if let Err(error) = client.wait_for_files(name).await {
+            cause = format!(": {error}");
+        }
+        let current = client.get_match(name).await.map(|details| details.summary);
+        summary = current.ok().filter(|current| current.id == summary.id).unwrap_or(summary);
+    }
+    warn_of_undecided_votes(&summary);
+    if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }?;
+    if summary.has_unsaved_results {
+        bail!(
+            "match {name} has ended, but its results are not saved, so keep its hosts running{cause}"
         );
     }
-    if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }
+    Ok(())
 }
 
 pub async fn remove_match(client: &ApiClient, arguments: RemoveArguments) -> Result<()> {

@@ -169,7 +169,7 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Spare", summary.spare.clone()),
         ("Members", join_values(&summary.members)),
         ("Copies", describe_copies(details)),
-        ("Results", summary.has_unsaved_results.then(|| "not saved yet".into())),
+        ("Results", summary.has_unsaved_results.then(|| "not saved".into())),
         ("Ports", join_values(&summary.ports)),
         ("Pool", summary.pool.clone()),
         ("Phase", summary.phase.map(|phase| phase.to_string())),
