@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
@@ -355,8 +355,12 @@ impl<F: Fleet> Keeper<F> {
                         arbiter.commit_transaction(transaction).await?;
                     }
                 }
-                // Its SDK server sends the signals, with a longer grace period. A later plan frees the slot.
-                Some(summary) if current.value.is_exiting && !is_over(&summary) => return Ok(()),
+                // A later plan frees the slot.
+                Some(summary)
+                    if current.value.is_stop_pending(read_wall_time()) && !is_over(&summary) =>
+                {
+                    return Ok(());
+                }
                 Some(summary) if summary.ended_at.is_none() || current.value.is_retired => {
                     match self.fleet.stop_match(&summary, current.value.is_retired).await {
                         // Another keeper has removed it.
@@ -430,17 +434,25 @@ impl MatchStore {
         self.shut_down_match(name, is_warm).await
     }
 
-    /// Frees the slot of a match that the caller is about to stop, so that no allocation takes it meanwhile.
-    pub async fn withdraw_match(&self, name: &str, id: MatchId) -> Result<(), StoreError> {
-        let free_slot = |lifecycle: &mut Lifecycle| {
+    /// Shuts down an unallocated match that the caller is about to stop, so that no allocation takes it meanwhile.
+    /// Its pool replaces it at once, and stops it too if it still runs after `timeout`.
+    pub async fn withdraw_match(
+        &self,
+        name: &str,
+        id: MatchId,
+        timeout: Duration,
+    ) -> Result<(), StoreError> {
+        let shut_down = |lifecycle: &mut Lifecycle| {
             if matches!(lifecycle.phase, Phase::Starting | Phase::Ready | Phase::Reserved)
-                && lifecycle.slot.take().is_some()
+                && lifecycle.slot.is_some()
             {
+                lifecycle.slot = lifecycle.origin.as_ref().map(|it| it.format_slot_name(name));
                 (lifecycle.phase, lifecycle.ready_at) = (Phase::Shutdown, None);
+                lifecycle.stop_deadline = Some((SystemTime::now() + timeout).into());
             }
             Ok::<_, StoreError>(())
         };
-        self.update_lifecycle(name, id, free_slot).await.map(drop)
+        self.update_lifecycle(name, id, shut_down).await.map(drop)
     }
 
     async fn shut_down_match(

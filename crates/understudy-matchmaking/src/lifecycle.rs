@@ -60,6 +60,9 @@ pub struct Lifecycle {
     /// When the match became ready, while it has a slot.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) ready_at: Option<WallTime>,
+    /// The end of the timeout of a stop that has shut the match down in its pool.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) stop_deadline: Option<WallTime>,
     /// Whether the pool has shut the match down unused, and so removes it with its results.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) is_retired: bool,
@@ -165,6 +168,11 @@ impl Lifecycle {
         let allocated = attributes.filter(|(key, _)| !key.starts_with(SDK_KEY_PREFIX));
         allocated.map(|(key, value)| key.len() + value.len()).sum::<usize>()
             <= MAX_ALLOCATED_ATTRIBUTE_BYTES
+    }
+
+    /// Returns whether the SDK server or a request is stopping the match, with a timeout that its pool must not shorten.
+    pub(crate) fn is_stop_pending(&self, now: WallTime) -> bool {
+        self.is_exiting || self.stop_deadline.is_some_and(|deadline| now < deadline)
     }
 
     pub(crate) fn is_starting_in_pool(&self) -> bool {

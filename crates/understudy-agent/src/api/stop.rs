@@ -70,7 +70,14 @@ pub(super) async fn stop_match(
         abort_locally(&state, &view, grace_period.max(FROZEN_TIMEOUT)).await?;
     } else {
         if is_pool_match && view.get_record().end.is_none() {
-            state.get_store().withdraw_match(&name, view.get_record().descriptor.id).await?;
+            state
+                .get_store()
+                .withdraw_match(
+                    &name,
+                    view.get_record().descriptor.id,
+                    grace_period + FROZEN_TIMEOUT,
+                )
+                .await?;
         }
         // The task ends the match even if the client disconnects.
         let result = tokio::spawn(end_match(state.clone(), view, grace_period)).await?;

@@ -1,6 +1,7 @@
 //! The keepers of a pool.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use understudy_matchmaking::{Lifecycle, StoreError};
 use understudy_operator::api::{AllocateRequest, ErrorCode, Phase, UpdatePoolRequest};
@@ -155,4 +156,24 @@ async fn a_keeper_does_not_stop_a_match_whose_program_shuts_down() {
     assert!(agent.read_record(&names[0]).await.value.end.is_none());
     retry_call(|| agent.end_match(&names[0])).await.unwrap();
     agent.wait_for_pool(|pool| pool.ready_count == 2).await;
+}
+
+#[tokio::test]
+async fn a_keeper_replaces_a_withdrawn_match_at_once_and_stops_it_after_its_timeout() {
+    let server = BuiltinServer::start_server();
+    let [agent] = connect_agents(&server.get_config()).await;
+    agent.start_keepers();
+    agent.create_pool(2, "/server").await;
+    agent.wait_for_pool(|pool| pool.ready_count == 2).await;
+    let matches = Vec::from_iter(agent.list_running_matches().await);
+    for ((name, record), timeout) in matches.iter().zip([100 * TIMEOUT, Duration::ZERO]) {
+        retry_call(|| agent.store.withdraw_match(name, record.descriptor.id, timeout))
+            .await
+            .unwrap();
+    }
+    agent.wait_for_pool(|pool| pool.ready_count == 2).await;
+    let has_ended =
+        async |index: usize| agent.read_record(&matches[index].0).await.value.end.is_some();
+    wait_until_async(|| has_ended(1), TIMEOUT).await;
+    assert!(!has_ended(0).await);
 }

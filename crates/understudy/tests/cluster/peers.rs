@@ -112,8 +112,18 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..5));
         let (id, sequence) = (random.u64(..), draw_integer(&mut random));
         let is_incremental = id.is_multiple_of(2);
-        let transfer =
-            (descriptor.id, epoch, id, sequence, kind, None::<ReplicaId>, is_incremental, false);
+        let (replaced, keeps_process) = (None::<ReplicaId>, id.is_multiple_of(3));
+        let transfer = (
+            descriptor.id,
+            epoch,
+            id,
+            sequence,
+            kind,
+            replaced,
+            keeps_process,
+            is_incremental,
+            false,
+        );
         let process_load = (draw_integer(&mut random), None::<u32>, 0u64);
         let request = (0u8, transfer, descriptor, draw_integer(&mut random), process_load);
         // The agent asks itself for an unknown runtime, and is refused.
