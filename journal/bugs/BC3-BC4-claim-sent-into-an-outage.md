@@ -7,7 +7,7 @@ and the match was lost beside two intact replicas (BC3).
 
 **Cause.** A primary without a commit quorum sent its change at once, also to an arbiter that had been silent for seconds. A claim cannot be withdrawn, and commits need both sets until it is answered.
 
-**Fix.** While the arbiter is not answering, the primary prepares the change and reads the record. It sends the claim only after an answer. If the members return first, it cancels the preparation.
+**Fix.** While the arbiter is not answering, the primary prepares the change and reads the record. It sends the claim only after an answer, and once no other request is in flight. If the members return first, it cancels the preparation.
 
 **Cost.** One more round trip to etcd, for a change that waits for the end of an outage.
 

@@ -12,7 +12,7 @@ Ending the process of the outvoted primary was rejected: a nondeterministic prog
 In run B the primary has S and the backup S'. To tell which member is damaged, a rule must know that the log gives S and not S'. The program is opaque, so only running the log from an earlier state shows that.
 The members have overwritten that state, and later copies only repeat S or S'. What remains is symmetric: A looks exactly like a run of another program, whose log gives S', with a damaged backup.
 Any rule is therefore wrong in one of the two, and the only alternative is to end every match that drifts. The primary wins on two hosts, with `--spare pages`, and once all older spares are lost.
-`damaged_primary_of_a_match_without_a_spare_is_replaced` shows it, and is expected to fail. [TC1](TC1-timeouts-of-the-drift-vote.md) covers a spare that is only absent.
+`damaged_primary_of_two_members_is_replaced` shows it, and is expected to fail. [TC1](TC1-timeouts-of-the-drift-vote.md) covers a spare that is only absent.
 
 **Open: a further fault during a vote.** Only a member can claim an epoch. A damaged primary therefore also continues if its backup fails while the spare is absent and [a new copy replaces it](NC1-further-faults-during-a-vote.md), if [that spare](TC1-failed-winner-of-a-vote.md) fails too, or if an absent spare misses the 1 s of a repeated vote.
 

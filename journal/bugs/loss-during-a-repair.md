@@ -55,3 +55,6 @@ The window is one round trip, and it needs three faults. P6 therefore counts the
 
 The checker had approximated this by counting failures, which was too strict for four members and too lenient for three. It now accepts a loss exactly if a survivor holds an unretracted entry of a drifted primary whose author and verifier
 are both destroyed, and no survivor has the author's state. `crash_of_a_drifted_primary_loses_the_match_only_together_with_its_verifier` scans one tick for each follower.
+`match_survives_the_crash_of_a_drifted_primary_together_with_its_verifier` is expected to fail.
+
+A code review found the same as CR10, with the verifier crashing first. That does not widen the window: the primary names a second verifier after 2 ms, and retracts the entry when that one differs.

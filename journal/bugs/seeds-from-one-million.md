@@ -44,25 +44,41 @@ Seed 1240849, a primary on a host that runs 1.5% of the time, passes since the r
 | 1110536 | That a replica votes on a damage that came after its migration | Its certified successor takes its role |
 | 1222772 | A move within 70 s of the last fault, although a vote had held up the transfer that excludes a host for 60 s | The 70 s count from the end of that vote |
 
+## The second pass
+
+Each of the 29 stored scenarios ran with the delays of 25 seeds, before and after the changes, since one seed may pass by a mere shift of its timing.
+
+| Seeds | Failures of 25, before and after | Symptom | Cause | Rule |
+|---|---|---|---|---|
+| 1550083, 2544253 | 9 and 2, then 0 | An exit was recorded as a loss, once after players had been told of it | Both processes were killed. Only the former primary knew that the exit was released | A report says whether its replica knows that. A primary hands over to such a member instead of recording a loss |
+| 2629554 | 25, then 0 | Damaged memory won one against one | A former member replaced a migrating one without a pass of memory digests, and that one was dismissed | A leaving learner stays for a pass if only one other follower could vote |
+| 1696424, 2526115 | 10 and 21, then 0 | Two members stayed frozen without a free host | [CR5](CR3-CR5-CR6-CR13-full-clusters-and-permanent-crashes.md) | |
+| 2317920, 2564738 | 6 and 2, then 0 | Every urgent copy went to one host whose transfers stalled | A new host always came before a follower, and that before a stalled follower | They take turns |
+| 2244273 | 12, then 0 | A primary with a stopped process did not hand over | The only follower was ahead of the log | Such a follower may succeed a blocked primary |
+| 2677148, 1553347, 1376630 | 25 each, then 0 | A sole survivor of two members waited up to 15 s | The first counted a dead member as a voter beside a spinning learner. The other two were not traced, and passed with the same changes | A match of two members counts no silent voter when it decides how long a follower may compute |
+| 2492320 | 1 | A follower was removed after the faults had ended | The claim was fixed while a lost read was in flight, and left after its timeout | A change stays cancellable until its claim can be sent |
+
+The check was wrong in these:
+
+| Seeds | The check demanded | Now |
+|---|---|---|
+| 2195581, 2287451 | That a crash which was injected after the exit loses a vote | Only a crash that has ended the program counts |
+| 2316708 | That an uncertified copy with other memory verifies, while no transfer can reach any host | Such a copy needs a transfer |
+| 2389274 | That a corrupt copy supports the intact member | It is no witness |
+
+Keeping the steps with output in a snapshot did not fix 2643534, whose match has no output, and was dropped.
+
 ## Open
 
-`understudy-sim replay SEED --stored crates/understudy-sim/tests/simulation/open_failures.jsonl` shows each but the variant of 1053799. Those from 1550083 on were only read, so their causes are not certain.
+`understudy-sim replay SEED --stored crates/understudy-sim/tests/simulation/open_failures.jsonl` runs each. Some fail only with the delays of a neighbouring seed.
 
-| Seed | What happens | Tried |
-|---|---|---|
-| 1080253 (FS7) | Two members: the primary starves, and the follower cannot fetch a file from it | A hand-over to the follower. It must adopt the highest log with its files, and so resigned after 300 ms. Adopting its own log would discard the only other process |
-| 1376630, 1454725 (TC1) | A vote waits 20 s for dead hosts, since the only live follower is absent for 4 to 5 s | Nothing. A primary that hears nobody must not decide, or an isolated one would overwrite the majority |
-| 1053799 with four copies | A former member is dismissed for its migration just before a latent damage of the primary shows, and the vote is undecided (NC1) | Nothing. The learner would have to stay for a whole pass of memory digests |
-| 1550083 (SS9) | The primary releases an exit as it is deposed. Both processes are then killed, and the successor records a loss although the former primary knows the exit | Nothing |
-| 1553347 | The only free host has a former member whose process starves, and the urgent copy to it does not begin | Nothing |
-| 1650782 | A follower is replaced during a tick of 2.6 s, after the faults have ended | Nothing |
-| 1696424 | Two of four hosts die, and a third member is damaged. The only follower has confirmed an entry that the primary lacks, so no snapshot may replace it before a commit. The match stays frozen until a further host exists | Nothing. That rule protects released output |
-| 1725291 | A vote waits 18 s for a dead host after a takeover by a member that was cut off, probably as in TC1 | Nothing |
-| 1878251, 1968101 | A match freezes for longer than P5 allows | Not examined |
-| 2180931, 2629554 (SS9) | A migration removes an intact member before a damage shows, and the vote is one against one. The record counts it as undecided | Nothing |
-| 2389274 with `--spinning-spares` (SS9) | A damaged replica takes over among killed, paused and corrupt ones, and wins an undecided vote | Nothing |
-| 2195581, 2287451 | `MajorityWins` fails at the end, for a crash that was injected around or after the exit. The recorded status is not that of the crash, so the check is probably wrong | Nothing |
-| 2544253 (SS9) | As 1550083 | Nothing |
-| 2244273, 2316708, 2317920, 2417019, 2458962, 2526115, 2564738; with `--spinning-spares` 2195404, 2643534, 2677148 | A match freezes for longer than P5 allows | Not examined |
-| 2492320, 2683360 | A follower is replaced without a fault | Not examined |
-| 2319674 | A crowded member begins its move 60 s after the match has all its members, just as the time for recovery ends. This seed passes without the last two rules | Nothing |
+| Seed | Failures of 25 | What happens | Tried |
+|---|---|---|---|
+| 2180931 (NC1) | 9 | Two members. The damaged follower takes over while the primary is cut off, and wins one against one beside a former member. The record counts it as undecided | It failed 4 times before the follower [kept its process](CR8-BC5-copy-destroys-the-last-successor.md) during its copy. Without that process, the death of the primary loses the match |
+| 1080253, and probably 1878251 and 2458962 (FS7) | 11, 6, 3 | The primary starves or fails, and the follower cannot fetch a file from it | A hand-over to the follower. It must adopt the highest log with its files, and so resigned after 300 ms. Adopting its own log would discard the only other process |
+| 1454725, 1725291 (TC1) | 16, 23 | A vote waits up to 20 s for dead hosts, since the only live follower is absent for 4 to 5 s | Nothing. A primary that hears nobody must not decide, or an isolated one would overwrite the majority |
+| 2643534 with `--spinning-spares` (TC1) | 17 | A sole survivor waits for a former member that spins. The match has no player | Without output, nothing shows that the learner is behind and not in a long step |
+| 1968101 | 22 | After a vote of 15 s, 3 s without updates and a further takeover, one player needs over 3 s to find the primary | Nothing |
+| 2417019 | 3 | An urgent copy goes to a host that loses 10% of its packets, and advances too slowly | Nothing. Placement does not avoid lossy hosts |
+| 1650782, 2683360 | 1 each | A lazy follower is replaced while it runs a tick of over 1 s. In the second, the primary is new and does not know how long that step takes | Nothing. It costs a copy, and no freeze |
+| 2319674 | 2 | A crowded member begins its move 60 s after a transfer to its host has stalled, just as the time for recovery ends | Nothing |

@@ -17,7 +17,8 @@ use super::state::ReplicaState;
 use super::suspicion::{Candidate, Opinion, Suspicion};
 use super::timers::{
     BATCH_INTERVAL, KEEPALIVE_INTERVAL, LATE_CLAIM_TIMEOUT, LEARNER_TIMEOUT, MAX_RETRY_DELAY,
-    MIN_RETRY_DELAY, QUORUM_TIMEOUT, SLOW_TAKEOVER_TIME, Timer, adapt_batch_interval,
+    MIN_RETRY_DELAY, QUORUM_TIMEOUT, RIVALRY_DELAY, SLOW_TAKEOVER_TIME, Timer,
+    adapt_batch_interval,
 };
 use crate::detector::{PeerHealth, compute_takeover_timeout};
 
@@ -43,8 +44,8 @@ pub(super) struct Follower {
     pub receiver: LogReceiver,
     /// The learners and the absent members that this replica had as the primary, which it offers to its successor.
     pub former_learners: Vec<Member>,
-    /// No silence of the primary causes a claim before this time, unless it is heard first.
-    pub earliest_claim_at: HostTime,
+    /// Whether the primary is the member that this one had just replaced for its silence.
+    pub has_rival: bool,
     started_at: HostTime,
     latest_append: Option<LatestAppend>,
     /// When the primary was last heard, or this follower began to listen.
@@ -88,7 +89,7 @@ impl Follower {
         Self {
             receiver: LogReceiver::Unmatched(state.log.get_end().position),
             former_learners: Vec::new(),
-            earliest_claim_at: HostTime(0),
+            has_rival: false,
             started_at: now,
             latest_append: None,
             last_received_at: now,
@@ -449,7 +450,9 @@ impl Follower {
             can_seal
                 && now - requested_at.max(self.started_at) >= QUORUM_TIMEOUT * member_index as u32
         });
-        let is_delayed = now < self.earliest_claim_at && self.latest_append.is_none();
+        let is_delayed = self.has_rival
+            && self.latest_append.is_none()
+            && now - self.started_at < RIVALRY_DELAY + environment.estimate_copy_time();
         let verdict = verdict.filter(|it| *it == TakeoverCause::PrimaryGone || !is_delayed);
         let cause = (self.takeover_request.map(|(cause, _)| cause))
             .or(is_stop_due.then_some(TakeoverCause::Stop))

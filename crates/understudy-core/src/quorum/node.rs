@@ -16,7 +16,7 @@ use super::log::MalformedEntry;
 use super::primary::{DriftSteps, Primary};
 use super::snapshot::{Snapshot, SnapshotError};
 use super::state::ReplicaState;
-use super::timers::{KEEPALIVE_INTERVAL, RIVALRY_DELAY, Timer};
+use super::timers::{KEEPALIVE_INTERVAL, Timer};
 
 #[derive(Debug)]
 pub(super) enum Role {
@@ -223,11 +223,9 @@ impl Node {
                         if primary.are_all_members_silent() {
                             let timeout = 2 * state.settings.get_silence_timeout();
                             state.timers.set_timer(Timer::Silence, now + timeout);
-                            if previous.cause == ReconfigurationCause::PrimaryLost
-                                && previous.members.last() == Some(configuration.get_primary())
-                            {
-                                follower.earliest_claim_at = now + RIVALRY_DELAY;
-                            }
+                            follower.has_rival = previous.cause
+                                == ReconfigurationCause::PrimaryLost
+                                && previous.members.last() == Some(configuration.get_primary());
                         }
                     }
                     Role::Follower(Box::new(follower))

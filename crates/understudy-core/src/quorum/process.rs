@@ -53,6 +53,8 @@ pub(super) struct History {
     digests: VecDeque<OutputDigest>,
     pub memory_digests: VecDeque<MemoryDigest>,
     pub program_state: ProgramState,
+    /// The latest step in which this state has won a vote on a preemption. No successor repeats that vote.
+    pub won_preemption_step: Step,
 }
 
 impl Default for History {
@@ -62,6 +64,7 @@ impl Default for History {
             digests: VecDeque::from([OutputDigest::default()]),
             memory_digests: VecDeque::new(),
             program_state: ProgramState::Running,
+            won_preemption_step: Step(0),
         }
     }
 }

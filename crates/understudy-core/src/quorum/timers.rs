@@ -71,8 +71,8 @@ pub(super) const MAX_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(300);
 pub(super) const POLL_TIMEOUT: Duration = from_milliseconds(40);
 /// A takeover that lasts this long has met another obstacle, so its replicas read the record and poll less.
 pub(super) const SLOW_TAKEOVER_TIME: Duration = from_milliseconds(900);
-/// A member that is deposed by the one that it has just replaced for silence does not claim for this long.
-/// Both are alive, and each further takeover would fail the change of members of the other.
+/// A member that is deposed by the one that it has just replaced for silence does not claim for this long, and
+/// the time of a copy. Both are alive, and each further takeover would fail the change of members of the other.
 pub(super) const RIVALRY_DELAY: Duration = from_milliseconds(1_500);
 /// A stop that cannot name a final step is recorded after this time.
 pub(super) const FORCED_STOP_TIMEOUT: Duration = Duration::from_secs(10);

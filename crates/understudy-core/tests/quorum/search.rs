@@ -402,9 +402,13 @@ fn get_seeds(default_seeds: Range<u64>) -> Range<u64> {
 }
 
 /// Runs each seed with the schedule at its index in `schedules`, which repeat.
-fn search_seeds(schedules: &[Schedule], configure: fn(&mut Parameters, &mut fastrand::Rng)) {
+fn search_seeds(
+    seeds: impl Iterator<Item = u64>,
+    schedules: &[Schedule],
+    configure: fn(&mut Parameters, &mut fastrand::Rng),
+) {
     let (mut outcome_counts, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
-    for seed in get_seeds(0..1_000) {
+    for seed in seeds {
         let schedule = schedules[seed as usize % schedules.len()];
         match catch_unwind(|| run_seed(seed, schedule, configure)) {
             Ok(Ok(outcome)) => *outcome_counts.entry(outcome).or_default() += 1,
@@ -423,13 +427,15 @@ fn search_seeds(schedules: &[Schedule], configure: fn(&mut Parameters, &mut fast
 fn random_faults_violate_no_promise() {
     let schedules =
         [DOUBLE_CRASH, MINORITY_DAMAGE, EARLY_TAKEOVERS, FAULTS_AT_WRITES, FAULTS_AT_WRITES];
-    search_seeds(&[&schedules[..], &[ANY_FAULTS; 3]].concat(), |_, _| {});
+    search_seeds(get_seeds(0..1_000), &[&schedules[..], &[ANY_FAULTS; 3]].concat(), |_, _| {});
 }
 
 #[test]
 fn random_faults_in_full_clusters_with_permanent_crashes_violate_no_promise() {
     let schedules = [DOUBLE_CRASH, CRASH_AT_REPAIR, CRASH_AT_REPAIR, DRAIN_AT_PROMOTION];
-    search_seeds(&[schedules, [ANY_FAULTS; 4]].concat(), |parameters, random| {
+    // In these, a copy takes over from the winner of a vote on a preemption.
+    let seeds = get_seeds(0..1_000).chain([6_105, 6_322]);
+    search_seeds(seeds, &[schedules, [ANY_FAULTS; 4]].concat(), |parameters, random| {
         parameters.host_count = parameters.member_count + random.usize(..=1);
         parameters.has_permanent_crashes = true;
     });

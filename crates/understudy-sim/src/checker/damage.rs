@@ -27,8 +27,11 @@ impl World {
         if !self.has_damaged_process(match_index) {
             let create_witness = |slot| Witness { slot, available_at: self.now };
             let members = self.list_members(match_index).into_iter();
-            self.matches[match_index].history.witnesses =
-                members.filter(|it| self.slots[*it].is_voter()).map(create_witness).collect();
+            // A corrupt copy is no damage of a running process, but is no witness either.
+            let is_intact =
+                |slot: &usize| self.slots[*slot].is_voter() && self.count_drifts(&[*slot]) == 0;
+            let witnesses = members.filter(is_intact).map(create_witness).collect();
+            self.matches[match_index].history.witnesses = witnesses;
         } else if !self.slots[slot].process.program.is_damaged
             && self.matches[match_index].plan.copies.get_member_count() < 2 * MAJORITY_SIZE
         {

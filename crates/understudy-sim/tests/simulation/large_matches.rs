@@ -146,6 +146,17 @@ pub fn check_race_of_members(choices: &[Copies], failover_message: &str) {
 }
 
 #[test]
+fn two_members_in_a_partition_do_not_keep_deposing_each_other() {
+    let faults = [plan_fault(LARGE_START, Primary, PAIR_PARTITION, 10_000)];
+    let outcomes = crate::variants::run_choices(&[Copies::Pages], 5, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.memory_bytes, plan.changing_bytes) = (256 * MEBIBYTE, 16 * MEBIBYTE);
+    });
+    assert_freeze(&outcomes, 1_000);
+    assert_each(&outcomes, |it| it.takeover_count <= 2);
+}
+
+#[test]
 fn member_keeps_the_spare_if_the_other_crashes_during_their_race() {
     for target in [Primary, Backup] {
         let faults = [

@@ -323,9 +323,10 @@ impl Primary {
                         && followers().any(|it| it.check_digest(*digest) == Some(true)))
                 {
                     // The members may return before the arbiter, and a preparation can still be cancelled then.
-                    match is_answering {
-                        true => self.start_claim(state, members),
-                        false => state.arbiter.poll_record(),
+                    if !is_answering {
+                        state.arbiter.poll_record();
+                    } else if state.can_send_write(now) {
+                        self.start_claim(state, members);
                     }
                 } else if is_protected && now - *started_at > MAX_RETRY_DELAY + 4 * round_trip {
                     // The proposed members delay every commit meanwhile.

@@ -233,6 +233,7 @@ impl Primary {
                 self.drift_steps.memory.get_or_insert(step);
             }
         }
+        self.votes.decided_step = self.votes.decided_step.max(process.history.won_preemption_step);
         let is_preempted = process.preempted_step.is_some();
         let is_dispute = self.outvote_minority(now, state) || is_preempted;
         if !is_dispute && !state.timers.has_expired(Timer::LateStep, now) {
@@ -386,7 +387,11 @@ impl Primary {
             return None;
         }
         // The state of this primary is the reference from now on.
-        let was_preempted = state.process.as_mut()?.preempted_step.take().is_some();
+        let process = state.process.as_mut()?;
+        let was_preempted = process.preempted_step.take().is_some();
+        if was_preempted {
+            process.history.won_preemption_step = process.get_executed_step();
+        }
         for (follower, ballot) in self.followers.iter_mut().zip(&ballots[1..]) {
             if was_preempted || ballot.has_result() || follower.comparison.output.is_differing() {
                 follower.comparison.output = Agreement::Outvoted;
