@@ -13,5 +13,6 @@ and the match was lost beside two intact replicas (BC3).
 
 **What remains.** A host counts the arbiter as answering for 500 ms after its last answer, so members that go silent in the first 500 ms of an outage still cause such a claim.
 Reading before every change would only shorten that time to one round trip, and would add a request to each repair after the loss of a rack.
+`the_backup_can_crash_after_a_pause_of_the_other_followers_at_the_start_of_an_outage` is expected to fail.
 
 **Tests.** `a_pause_of_followers_in_an_outage_of_the_arbiter_leaves_no_claim_for_fewer_members`, `the_backup_can_crash_after_a_pause_of_the_other_followers_in_an_outage_of_the_arbiter`.
