@@ -19,3 +19,8 @@ The case of SL8 already passed through the priority of tick threads, but with ga
 A slice of 2^18 branches that each touch a new page takes 300 ms. Faults differ between replicas, so they can only lower a later count, and the first slice is the long one.
 New threads could start at 2^12 branches and grow fourfold, with a step for each measurement. That was not built: a server that starts threads in each tick would pay four steps and four preemptions for each,
 and a worker with a calibrated count would still stall. `a_background_job_of_page_faults_delays_no_tick` is expected to fail.
+
+## A slice ran one large syscall too many
+
+`a_background_job_of_large_syscalls_delays_no_tick` failed once in 15 runs at a load average of 200, with a gap of 45.5 ms. After a syscall had used up a slice, the probe for a spin ran on through the next one.
+Such a slice now ends without a probe. In 12 runs side by side, the longest gaps beside reads of 1 MiB fell from 37 to 42 ms to 35 to 36 ms.

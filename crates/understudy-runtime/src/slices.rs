@@ -74,6 +74,8 @@ pub struct ThreadSlices {
     granted_count: u32,
     /// Whether the end of the slice has been probed for a spin. A probe that meets a syscall lets the thread run on.
     has_probed: bool,
+    /// Whether a syscall has used up the slice. A probe would then probably run on through the next one.
+    is_ended_by_syscall: bool,
     pub probe_backoff: ProbeBackoff,
     pub polling_states: PollingStates,
     /// The slices since the last syscall or spin.
@@ -99,6 +101,7 @@ impl ThreadSlices {
             deferred_count: 0,
             granted_count: 0,
             has_probed: false,
+            is_ended_by_syscall: false,
             probe_backoff: ProbeBackoff::default(),
             polling_states: PollingStates::default(),
             slice_count: 0,
@@ -260,6 +263,7 @@ impl Executor<'_> {
         let excess = count.saturating_sub(*remaining_count);
         *remaining_count -= count - excess;
         slices.deferred_count = u64::from(slices.deferred_count).saturating_sub(excess) as u32;
+        slices.is_ended_by_syscall = excess > 0 && slices.deferred_count == 0;
     }
 
     /// Gives the current thread a new slice. Its jitter keeps slices from always ending under one lock.
@@ -276,6 +280,7 @@ impl Executor<'_> {
         }
         let slices = &mut thread.slices;
         (slices.granted_count, slices.deferred_count, slices.has_probed) = (count, count, false);
+        slices.is_ended_by_syscall = false;
         self.continue_slice();
         self.profiler.begin_slice(is_continued.then_some(count));
     }
@@ -291,6 +296,9 @@ impl Executor<'_> {
         self.slice_count += u64::from(has_slice_ended);
         if thread.slices.polling_states.contains_state(&thread.context.registers) {
             return Some(Stop::Polling);
+        }
+        if thread.slices.is_ended_by_syscall {
+            return Some(Stop::SliceEnd);
         }
         if has_slice_ended {
             return Some(self.probe_slice_end());

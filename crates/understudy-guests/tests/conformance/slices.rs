@@ -43,6 +43,7 @@ fn check_background_job(command: &str, warm_up_time: Duration) -> Duration {
 fn check_jobs_in_c(jobs: &[&str], warm_up_time: Duration) {
     for job in jobs {
         let gap = check_background_job(&format!("background_job.c {job}"), warm_up_time);
+        println!("{job}: the longest gap is {gap:?}");
         assert!(gap <= MAX_GAP, "{job}: a gap of {gap:?}");
     }
 }
