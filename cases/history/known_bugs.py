@@ -5,8 +5,6 @@ The docstring of each function gives the promise, the trigger and the cause.
 
 from fleet_harness import *
 
-IS_CONTROL = "--control" in sys.argv
-
 
 def start_players(fleet, pool, name, count):
     players = [pool.add_player(token) for token in fleet.create_tokens(name, count)]
