@@ -1,5 +1,7 @@
 # An arbiter that loses its data
 
+The proof of a removal and the end of a recovery have [since been replaced](arbiter-recovery.md).
+
 ## Problem
 
 An independent test, run by a model, restarted etcd under 48 healthy matches. With empty disks the agents ended all of them within 4 s, because a replica took a missing record for a

@@ -1,6 +1,6 @@
 # Open limits of arbiter recovery, results and time slices
 
-A model that wrote none of the code tested these parts on local clusters, and reported ten findings. Eight are fixed, with the parts' own journal entries, and RS1 [all but a remainder](../verified-files.md#rs1). These remain.
+A model that wrote none of the code tested these parts on local clusters, and reported ten findings. Eight are fixed, with the parts' own journal entries, and RS1 [all but a remainder](../verified-files.md#rs1). These remained; AL2 [is now fixed](OP1-OP2-AL2-recovery-ends-after-ten-seconds.md).
 
 | Id | How it shows | Cause | Fix to try |
 |---|---|---|---|

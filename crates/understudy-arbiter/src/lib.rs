@@ -29,9 +29,12 @@ pub use client::{Arbiter, MAX_NAME_BYTES, MAX_RECORD_BYTES, Versioned};
 pub use error::ArbiterError;
 pub use guard::ClientIdentity;
 pub use listing::{ListOptions, RecordList, RecordPages};
-pub use recovery::{MIN_RECOVERY_DURATION, Recovery};
+pub use recovery::{
+    Acceptance, MIN_RECOVERY_DURATION, MemberAgents, Recovery, UncertainMatchPolicy,
+    UnverifiedMatch,
+};
 pub use request::CALL_TIMEOUT;
-pub use restoration::{RecordEvidence, UnreportedMatch};
+pub use restoration::RecordEvidence;
 pub use shards::{CreationCondition, MAX_SHARD_COUNT};
 pub use store::MAX_HOSTS_PER_SHARD;
 pub use transaction::RecordTransaction;

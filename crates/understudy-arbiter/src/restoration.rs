@@ -1,21 +1,16 @@
 //! What a missing match record proves, and the writes that bring one back after a data loss.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use understudy_protocol::ids::Revision;
-use understudy_protocol::records::{
-    HostLiveness, MatchDescriptor, MatchRecord, Member, StoredRecord,
-};
+use understudy_protocol::records::{MatchDescriptor, MatchRecord, StoredRecord};
 use understudy_protocol::time::WallTime;
 
 use crate::client::{Arbiter, Versioned, format_checked_key};
 use crate::error::ArbiterError;
 use crate::shards::{Creation, join_revision, split_revision};
 use crate::store::{Call, Queue, format_fence_key};
-
-const NO_MEMBER_REASON: &str =
-    "the arbiter has lost data, and no member has reported the match since";
 
 /// What the arbiter shows to a host that knows a match whose record was once stored.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -26,16 +21,6 @@ pub enum RecordEvidence {
     Removed,
     /// The shard has lost the record, and perhaps its removal. Its present content begins at this revision.
     Lost(Revision),
-}
-
-/// What has become of a match that no host has reported in a completed recovery.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum UnreportedMatch {
-    /// It has ended and expired among the lost writes. Its record is deleted without a tombstone, so a replica
-    /// that exists after all can still offer it.
-    Expired,
-    /// No replica of it exists.
-    Lost,
 }
 
 impl Arbiter {
@@ -210,7 +195,7 @@ impl Arbiter {
                     {
                         break;
                     }
-                    // The new revision shows that the match still has a replica.
+                    // The new revision shows that the match still has a replica, or results.
                     stored = self.compare_and_swap(name, *revision, value).await?;
                 }
                 Some(other) if other.value.descriptor.id != *id => {
@@ -238,66 +223,5 @@ impl Arbiter {
         let (call, key) =
             (Call::new(Queue::Background), MatchRecord::format_key(&value.descriptor.name));
         self.shards.replace_key(call, &key, *revision, None).await.map(drop)
-    }
-
-    /// Returns what has become of the match of `stored`, if that record is from before a data loss, and the
-    /// recovery shows it. `has_running_agent` tells whether the agent of any member in it still runs.
-    pub fn judge_unreported_match(
-        &self,
-        stored: &Versioned<MatchRecord>,
-        has_running_agent: bool,
-    ) -> Option<UnreportedMatch> {
-        if !stored.value.is_unverified || !self.predates_data_loss(stored.revision) {
-            return None;
-        }
-        // Replicas and results are on at least two hosts.
-        match (self.count_unreported_hosts(stored.revision)?, has_running_agent) {
-            (0 | 1, true) => Some(UnreportedMatch::Expired),
-            (0, false) => Some(UnreportedMatch::Lost),
-            _ => None,
-        }
-    }
-
-    async fn has_running_agent(&self, record: &MatchRecord) -> Result<bool, ArbiterError> {
-        for Member { host, .. } in record.list_members() {
-            let liveness = self.get_record::<HostLiveness>(&host.name).await?;
-            if liveness.is_some_and(|liveness| liveness.value.agent == host.agent) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Lets the unverified record `stored` continue in a new generation if a replica has offered it since the
-    /// data loss, and otherwise records that the match is lost. Returns what is stored afterwards.
-    pub async fn accept_unverified_record(
-        &self,
-        mut stored: Versioned<MatchRecord>,
-    ) -> Result<Option<MatchRecord>, ArbiterError> {
-        while stored.value.is_unverified {
-            self.start_complete_read().await?;
-            let (record, name) = (&stored.value, &stored.value.descriptor.name);
-            let verdict =
-                self.judge_unreported_match(&stored, self.has_running_agent(record).await?);
-            if verdict == Some(UnreportedMatch::Expired)
-                && self.delete_record::<MatchRecord>(name, Some(stored.revision)).await?
-            {
-                return Ok(None);
-            }
-            let decision = match self.predates_data_loss(stored.revision) {
-                true => record.create_loss(NO_MEMBER_REASON.into(), SystemTime::now().into()),
-                false => record.create_acceptance().ok_or_else(|| {
-                    ArbiterError::InvalidRequest(format!(
-                        "match {} is at epoch {}, which no generation follows",
-                        record.descriptor.name, record.epoch
-                    ))
-                })?,
-            };
-            match self.compare_and_swap(name, stored.revision, &decision).await? {
-                Some(current) => stored = current,
-                None => return Ok(None),
-            }
-        }
-        Ok(Some(stored.value))
     }
 }

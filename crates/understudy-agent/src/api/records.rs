@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
-use understudy_arbiter::{UnreportedMatch, Versioned};
+use understudy_arbiter::{MemberAgents, UnverifiedMatch, Versioned};
 use understudy_matchmaking::Lifecycle;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
 use understudy_protocol::ids::MatchId;
@@ -170,7 +170,7 @@ impl ApiState {
     ) -> bool {
         let record = &stored.value;
         match &record.end {
-            None if record.is_unverified => self.judge_unreported_match(stored, hosts).is_some(),
+            None if record.is_unverified => self.judge_unverified_match(stored, hosts).is_some(),
             None => !can_continue(record, hosts, AgentCondition::Expired),
             Some(end) => {
                 let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
@@ -184,13 +184,17 @@ impl ApiState {
         }
     }
 
-    fn judge_unreported_match(
+    fn judge_unverified_match(
         &self,
         stored: &Versioned<MatchRecord>,
         hosts: &HostTable,
-    ) -> Option<UnreportedMatch> {
-        let has_running_agent = find_best_condition(&stored.value, hosts) == AgentCondition::Live;
-        self.arbiter.judge_unreported_match(stored, has_running_agent)
+    ) -> Option<UnverifiedMatch> {
+        let agents = match find_best_condition(&stored.value, hosts) {
+            AgentCondition::Live => MemberAgents::Running,
+            AgentCondition::Silent | AgentCondition::Expired => MemberAgents::Absent,
+            AgentCondition::Replaced => MemberAgents::Replaced,
+        };
+        self.arbiter.judge_unverified_match(stored, agents)
     }
 
     /// Records the loss of a match that no remaining member can continue, or deletes such a match
@@ -211,7 +215,7 @@ impl ApiState {
                 && self.delete_match(&stored.record).await?;
             return Ok((!is_deleted).then_some(stored));
         }
-        if self.judge_unreported_match(&stored.record, hosts) == Some(UnreportedMatch::Expired) {
+        if self.judge_unverified_match(&stored.record, hosts) == Some(UnverifiedMatch::Expired) {
             let MatchDescriptor { id, name, .. } = &record.descriptor;
             delete_status(&self.arbiter, *id, name).await?;
             let delete =

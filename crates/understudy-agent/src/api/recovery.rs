@@ -16,6 +16,7 @@ use understudy_results::{MatchCopy, list_holders};
 
 use super::ApiState;
 use super::error::ApiResult;
+use super::saved_records::save_running_records;
 use crate::results::SavedRecord;
 
 /// The interval at which an agent looks for shards that are new to it, and for the end of a recovery.
@@ -62,9 +63,13 @@ async fn retry_step<E: Display, F: Future<Output = Result<(), E>>>(
     }
 }
 
-/// Takes part in each recovery, and deletes expired tombstones. It never returns.
+/// Takes part in each recovery, saves the records of members for it, and deletes expired tombstones. It never returns.
 pub async fn run_recoveries(state: Arc<ApiState>) {
-    tokio::join!(follow_data_losses(&state), sweep_tombstones(&state));
+    tokio::join!(
+        follow_data_losses(&state),
+        save_running_records(&state),
+        sweep_tombstones(&state)
+    );
 }
 
 async fn sweep_tombstones(state: &ApiState) {

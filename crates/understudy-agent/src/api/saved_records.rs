@@ -1,19 +1,62 @@
 //! Compares the records on the disk of this host with the arbiter, and restores those that it has lost.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use understudy_arbiter::{RecordEvidence, Versioned};
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::ids::{MatchId, Revision};
+use understudy_protocol::records::{MatchRecord, Member};
 use understudy_results::MatchCopy;
 
 use super::ApiState;
 use super::error::ApiResult;
+use crate::clock::read_wall_time;
 use crate::disk::FILE_TIMEOUT;
 use crate::results::SavedRecord;
 
+/// The interval at which the changed records of members are saved. Each takes three syncs.
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_SAVE_COUNT: usize = 8;
+
+/// The age of its newest file up to which a match whose agents are all gone is offered.
+const MAX_OFFERED_AGE: Duration = Duration::from_hours(24);
+
+/// Keeps the latest record of each member on the disk, so that a match that dies together with the arbiter is
+/// listed, and its replaced members do not continue it. It never returns.
+pub(super) async fn save_running_records(state: &ApiState) {
+    let results = state.node.get_results();
+    let mut saved_revisions = Arc::<HashMap<MatchId, Revision>>::default();
+    loop {
+        tokio::time::sleep(SAVE_INTERVAL).await;
+        let (members, unchanged_ids) =
+            state.node.list_changed_member_records(saved_revisions.clone()).await;
+        let saves = Vec::from_iter(members.into_iter().map(|member| async move {
+            let revision = member.revision.filter(|_| member.record.end.is_none())?;
+            let copy =
+                results.open_copy(member.record.descriptor.id, &member.record.descriptor.name);
+            let offer =
+                MatchRecord { is_unverified: true, offered_revision: revision, ..member.record };
+            let bytes = SavedRecord::new(offer, revision).encode_file();
+            let write = results.run_operation(&copy, FILE_TIMEOUT, move |copy, _| {
+                copy.write_running_record(&bytes)
+            });
+            // The next round repeats a failed write, and the reconciler reports the disk.
+            write.await.ok().map(|()| (copy.get_id(), revision))
+        }));
+        let saved: Vec<_> =
+            stream::iter(saves).buffer_unordered(MAX_CONCURRENT_SAVE_COUNT).collect().await;
+        let revisions = Arc::make_mut(&mut saved_revisions);
+        revisions.retain(|id, _| unchanged_ids.contains(id));
+        revisions.extend(saved.into_iter().flatten());
+    }
+}
+
 impl ApiState {
-    /// Returns the record in `copy`. It first writes the end that a former member has left, and a removal that
-    /// this agent was told of, which needs no arbiter.
+    /// Returns the end in `copy`, or else the unverified record of a member that this host no longer has. It
+    /// first writes the end that a former member has left, and a removal that this agent was told of, which needs
+    /// no arbiter.
     pub(crate) async fn load_saved_record(&self, copy: &Arc<MatchCopy>) -> Option<SavedRecord> {
         let (results, match_id) = (self.node.get_results(), copy.get_id());
         let unwritten = results.unwritten_ends.lock().get(&match_id).cloned();
@@ -34,13 +77,51 @@ impl ApiState {
         // The reconciler repairs a copy that cannot be read or written.
         let Ok(saved) = load.await else { return fallback };
         // A member may have completed during the operation.
-        if let Some(saved) = &saved {
-            results.unwritten_ends.lock().remove(&match_id);
-            if saved.is_removed {
-                self.expiry.record_removal(match_id);
-            }
+        let Some(saved) = saved else { return self.load_running_record(copy).await };
+        results.unwritten_ends.lock().remove(&match_id);
+        if saved.is_removed {
+            self.expiry.record_removal(match_id);
         }
-        saved
+        Some(saved)
+    }
+
+    async fn load_running_record(&self, copy: &Arc<MatchCopy>) -> Option<SavedRecord> {
+        if self.node.inspect_member(copy.get_id()).await.0 {
+            return None;
+        }
+        let load = self
+            .node
+            .get_results()
+            .run_operation(copy, FILE_TIMEOUT, |copy, _| copy.read_running_record());
+        let saved = SavedRecord::decode_file(&load.await.ok()??)?;
+        Some(SavedRecord { is_removed: self.expiry.is_removed(copy.get_id()), ..saved })
+    }
+
+    /// Returns whether the match of `record`, which is in `copy` and not in the arbiter, may have expired together
+    /// with its tombstone.
+    async fn may_have_expired(&self, copy: &Arc<MatchCopy>, record: &MatchRecord) -> bool {
+        if record.end.is_some() {
+            return self.expiry.is_older_than_retention(record);
+        }
+        let retention = self.expiry.get_retention(record, []);
+        if self.arbiter.has_complete_records()
+            && self
+                .arbiter
+                .find_data_loss_time()
+                .is_some_and(|it| read_wall_time() - it >= retention)
+        {
+            return true;
+        }
+        let is_running = |Member { host, .. }: &Member| {
+            self.find_heard_host(&host.name)
+                .is_some_and(|it| it.record.value.identity.agent == host.agent)
+        };
+        // A running agent may have left the match. A lost match is kept until its loss is recorded.
+        let max_age =
+            if record.list_members().any(is_running) { retention } else { MAX_OFFERED_AGE };
+        let age =
+            self.node.get_results().run_operation(copy, FILE_TIMEOUT, |copy, _| copy.measure_age());
+        age.await.is_ok_and(|age| age.is_none_or(|age| age >= max_age))
     }
 
     /// Writes the ended record `stored` to `copy`.
@@ -81,10 +162,9 @@ impl ApiState {
                     return Ok(stored.value == *record);
                 }
                 // Only a removal frees the name of an ended match.
-                stored.value.descriptor.created_at > descriptor.created_at
+                record.end.is_some() && stored.value.descriptor.created_at > descriptor.created_at
             }
-            // Its tombstone may have expired too.
-            _ if !is_stored && self.expiry.is_older_than_retention(record) => return Ok(false),
+            _ if !is_stored && self.may_have_expired(copy, record).await => return Ok(false),
             (_, Some(revision)) => {
                 arbiter.evaluate_match_record(descriptor, *revision, stored.clone()).await?
                     == RecordEvidence::Removed

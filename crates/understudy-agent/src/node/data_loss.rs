@@ -1,9 +1,12 @@
 //! What the members on this host contribute after the arbiter has lost data.
 
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use understudy_core::replica::{Replica, Role};
+use understudy_protocol::ids::{MatchId, Revision};
 use understudy_protocol::records::MatchRecord;
 
 use super::Node;
@@ -17,6 +20,8 @@ const MAX_CONCURRENT_POINTER_COUNT: usize = 256;
 /// The latest record that a member knows.
 pub(crate) struct MemberRecord {
     pub record: MatchRecord,
+    /// Its revision, unless the arbiter has lost it.
+    pub revision: Option<Revision>,
     /// Whether it is the primary, or may have to replace that.
     is_responsible: bool,
 }
@@ -24,13 +29,33 @@ pub(crate) struct MemberRecord {
 impl Node {
     /// Returns the records of the members on this host whose matches have been stored.
     pub(crate) async fn list_member_records(&self) -> Vec<MemberRecord> {
-        let describe_member = |SlotView { replica, .. }: &SlotView<'_>| {
+        self.list_changed_member_records(Arc::default()).await.0
+    }
+
+    /// Like [`Self::list_member_records`] without the records whose revision is in `known_revisions`. It also
+    /// returns the matches of those.
+    pub(crate) async fn list_changed_member_records(
+        &self,
+        known_revisions: Arc<HashMap<MatchId, Revision>>,
+    ) -> (Vec<MemberRecord>, HashSet<MatchId>) {
+        let describe_member = move |SlotView { replica, .. }: &SlotView<'_>| {
             let record = replica.get_record().filter(|_| replica.get_role() != Role::Learner)?;
+            if known_revisions.get(&record.descriptor.id) == Some(&replica.get_known_revision()) {
+                return Some(Err(record.descriptor.id));
+            }
             let is_responsible = replica.get_role() == Role::Primary || !replica.is_protected();
-            Some(MemberRecord { record: record.clone(), is_responsible })
+            let revision = (!replica.is_record_lost()).then(|| replica.get_known_revision());
+            Some(Ok(MemberRecord { record: record.clone(), revision, is_responsible }))
         };
         let members = collect_from_replicas(&self.host.mailboxes, describe_member).await;
-        members.into_iter().flatten().collect()
+        let (mut changed_records, mut unchanged_ids) = (Vec::new(), HashSet::new());
+        for member in members.into_iter().flatten() {
+            match member {
+                Ok(record) => changed_records.push(record),
+                Err(id) => _ = unchanged_ids.insert(id),
+            }
+        }
+        (changed_records, unchanged_ids)
     }
 
     /// Makes each replica of a shard read its record, and restore it if it is lost.

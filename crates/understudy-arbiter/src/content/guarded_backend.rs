@@ -3,10 +3,11 @@
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
+use understudy_protocol::time::WallTime;
 
 use super::{COMPLETION_KEY, Content, ContentRecord, ContentTracker};
 use crate::backend::Backend;
@@ -79,12 +80,14 @@ impl GuardedBackend {
         loop {
             let content = self.tracker.get_content();
             if let Some(content) = content.clone() {
+                let sent_at = WallTime::from(SystemTime::now());
                 let reached_revision = content.store_revision.load(Ordering::Acquire);
                 // The comparison also finds the loss of writes after the witness, unless the store has caught up.
                 if let Some((revision, result)) = request(content.clone()).await?
                     && revision.0 >= reached_revision
                 {
                     content.store_revision.fetch_max(revision.0, Ordering::AcqRel);
+                    content.contact.lock().unwrap().record_answer(sent_at);
                     return Ok((content, result));
                 }
                 if self.is_content_intact(&content, reached_revision).await {
@@ -115,7 +118,9 @@ impl GuardedBackend {
         if failed.is_some() {
             self.backend.forget_history();
         }
-        let content = self.settle_content(failed.map(Content::get_observed_revision)).await?;
+        let mut content = self.settle_content(failed.map(Content::get_observed_revision)).await?;
+        content.earlier_answer_at =
+            failed.and_then(|it| it.contact.lock().unwrap().get_answer_time());
         if content.get_loss_time().is_some()
             && let (Outcome::Read(Some(mut marker)), _) =
                 self.execute_unguarded(Transaction::create_read(COMPLETION_KEY)).await?

@@ -12,6 +12,7 @@
 //!
 //! So the revisions that leave this module never repeat, and each belongs to one [`Content`].
 
+mod contact;
 mod guarded_backend;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -24,6 +25,7 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 use understudy_protocol::time::WallTime;
 
+use self::contact::Contact;
 pub(crate) use self::guarded_backend::GuardedBackend;
 use crate::guard::{CONTENT_KEY, ClientIdentity, Guard, WITNESS_KEY_PREFIX};
 use crate::request::{Condition, Entry};
@@ -77,6 +79,9 @@ pub(crate) struct Content {
     /// The highest revision of the store in any response, without the base.
     store_revision: AtomicU64,
     loaded_at: Instant,
+    contact: Mutex<Contact>,
+    /// The end of the contact with the content that this client has used before.
+    earlier_answer_at: Option<WallTime>,
     /// The marker, and when this client learned of it, unless that was before its first request.
     completion: OnceLock<(CompletionRecord, Option<Instant>)>,
     /// What the recovery waits for, according to this client.
@@ -96,9 +101,16 @@ impl Content {
             guard,
             store_revision: AtomicU64::new(stored.revision.0),
             loaded_at: Instant::now(),
+            contact: Mutex::default(),
+            earlier_answer_at: None,
             completion: OnceLock::new(),
             pending_work: Mutex::default(),
         }
+    }
+
+    /// Returns when the store last answered this client before the data loss.
+    pub(crate) fn get_earlier_answer_time(&self) -> Option<WallTime> {
+        self.earlier_answer_at
     }
 
     /// Returns the time since this client has learned of this content.

@@ -1,6 +1,7 @@
 //! Keeps a client to one etcd cluster. The address of a retired member may pass to another cluster, whose
 //! answers would report every record as absent.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -9,8 +10,16 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::member::Member;
-use super::messages::{MemberListRequest, Method, RangeRequest};
+use super::messages::{MemberListRequest, Method, RangeRequest, ResponseHeader};
 use crate::CALL_TIMEOUT;
+
+/// The etcd member that has answered at an endpoint.
+struct AnsweringMember {
+    cluster_and_member_id: (u64, u64),
+    /// The client URLs in its list of members. They are read only if another endpoint has the same identifiers.
+    client_urls: Option<Vec<String>>,
+    is_verified: Arc<AtomicBool>,
+}
 
 /// The cluster to which more than half of the endpoints belong. Once it is known, only a cluster that also has
 /// `fleet_key` replaces it.
@@ -22,6 +31,8 @@ pub(super) struct ClusterIdentity {
     fleet_key: Option<Vec<u8>>,
     /// Each URL with the cluster that has answered there, or else one that lists it as a client URL.
     endpoints: Mutex<Vec<(String, Option<u64>)>>,
+    /// By URL, the members at the endpoints whose latest request was answered.
+    answering_members: Mutex<HashMap<String, AnsweringMember>>,
     /// The key that checks read. It has the key prefix, to which a role may limit the client.
     check_key: Vec<u8>,
 }
@@ -35,6 +46,7 @@ impl ClusterIdentity {
             verifications,
             fleet_key,
             endpoints: Mutex::new(endpoints),
+            answering_members: Mutex::default(),
             check_key,
         }
     }
@@ -50,15 +62,78 @@ impl ClusterIdentity {
         request: M,
     ) -> Result<M::Response, Status> {
         if !M::IS_READ_ONLY && !member.is_verified.load(Ordering::Relaxed) {
-            let response = member.send_request(self.create_check()).await?;
-            self.verify_member(member, response.header.cluster_id).await?;
+            let response = self.send_unverified(member, self.create_check()).await?;
+            self.verify_member(member, &response.header).await?;
         }
-        let response = member.send_request(request).await?;
-        self.verify_member(member, M::get_header(&response).cluster_id).await?;
+        let response = self.send_unverified(member, request).await?;
+        self.verify_member(member, M::get_header(&response)).await?;
         Ok(response)
     }
 
-    async fn verify_member(&self, member: &Member, cluster_id: u64) -> Result<(), Status> {
+    async fn send_unverified<M: Method>(
+        &self,
+        member: &Member,
+        request: M,
+    ) -> Result<M::Response, Status> {
+        member.send_request(request).await.inspect_err(|_| {
+            if !member.is_verified.load(Ordering::Relaxed) {
+                self.answering_members.lock().unwrap().remove(&member.url);
+            }
+        })
+    }
+
+    /// Returns the URL of another store that answers with the identifiers in `header`. Members that are restored
+    /// from one snapshot without `--initial-cluster` are such stores. Two URLs of one member list the same members.
+    async fn find_duplicate_store(
+        &self,
+        member: &Member,
+        header: &ResponseHeader,
+    ) -> Option<String> {
+        let ids = (header.cluster_id, header.member_id);
+        let is_duplicate = |(url, other): &(&String, &AnsweringMember)| {
+            **url != member.url && other.cluster_and_member_id == ids
+        };
+        let has_duplicate =
+            self.answering_members.lock().unwrap().iter().any(|it| is_duplicate(&it));
+        let mut client_urls = None;
+        if has_duplicate {
+            let list = member.send_request(MemberListRequest {}).await;
+            let members = list.into_iter().flat_map(|list| list.members);
+            client_urls = Some(Vec::from_iter(members.flat_map(|it| it.client_urls)));
+        }
+        let mut answering_members = self.answering_members.lock().unwrap();
+        let mut duplicate_url = None;
+        for (url, other) in answering_members.iter().filter(is_duplicate) {
+            let is_other_store =
+                (client_urls.as_ref().zip(other.client_urls.as_ref())).map(|(own, other)| {
+                    !own.is_empty()
+                        && !other.is_empty()
+                        && own.iter().all(|url| !other.contains(url))
+                });
+            // Its next request then compares the lists too.
+            if is_other_store != Some(false) {
+                other.is_verified.store(false, Ordering::Relaxed);
+            }
+            duplicate_url = duplicate_url.or((is_other_store == Some(true)).then(|| url.clone()));
+        }
+        let is_verified = member.is_verified.clone();
+        let entry = AnsweringMember { cluster_and_member_id: ids, client_urls, is_verified };
+        answering_members.insert(member.url.clone(), entry);
+        duplicate_url
+    }
+
+    async fn verify_member(&self, member: &Member, header: &ResponseHeader) -> Result<(), Status> {
+        if !member.is_verified.load(Ordering::Relaxed)
+            && let Some(url) = self.find_duplicate_store(member, header).await
+        {
+            let cause = format!(
+                "is a separate etcd cluster with the same member ID as {url}; restore the snapshot on \
+                 each member with the --name, --initial-cluster and --initial-advertise-peer-urls of the cluster"
+            );
+            member.record_failure(&cause);
+            return Err(Status::unavailable(cause));
+        }
+        let cluster_id = header.cluster_id;
         let known_id = *self.cluster_id.lock().unwrap();
         let is_adopted = match known_id {
             Some(known_id) if known_id == cluster_id => {

@@ -1,6 +1,6 @@
 //! What a member says of its role, also to a client that may not call `Maintenance.Status`.
 //!
-//! That call needs the role `root` in etcd 3.5.28 to 3.5.31 and 3.6.0 to 3.6.11. No other gRPC response
+//! That call needs the role `root` in etcd 3.4.42 and later, 3.5.28 to 3.5.31 and 3.6.0 to 3.6.11. No other gRPC response
 //! names the leader, so such a client reads the metrics of the member.
 
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use tonic::{Code, Status};
 
 use super::identity::ClusterIdentity;
 use super::member::Member;
-use super::messages::{ALARM_TYPE_NOSPACE, AlarmRequest, MemberListRequest, StatusRequest};
+use super::messages::{ALARM_TYPE_NOSPACE, AlarmRequest, RangeRequest, StatusRequest};
 
 #[derive(Debug, PartialEq)]
 pub(super) struct MemberStatus {
@@ -40,16 +40,15 @@ pub(super) async fn read_status(
             leader_term: response.get_leader_term(),
             has_space_alarm: Some(response.has_space_alarm()),
         },
-        // etcd 3.5 does not convert the error of this call to a gRPC code.
-        Err(error)
-            if error.code() == Code::PermissionDenied
-                || error.message().contains("permission denied") =>
-        {
-            derive_status(identity, member).await?
-        }
+        Err(error) if is_permission_error(&error) => derive_status(identity, member).await?,
         Err(error) => return Err(error),
     };
     Ok((status, latency))
+}
+
+/// etcd 3.5 does not convert the errors of maintenance calls to a gRPC code.
+fn is_permission_error(error: &Status) -> bool {
+    error.code() == Code::PermissionDenied || error.message().contains("permission denied")
 }
 
 /// Uses only requests that any role may send. Without metrics, the member counts as a follower.
@@ -58,7 +57,9 @@ async fn derive_status(
     member: &Member,
 ) -> Result<MemberStatus, Status> {
     // The term is read first, so that a deposed leader is not credited with the term of its successor.
-    let term = identity.send_request(member, MemberListRequest {}).await?.header.raft_term;
+    // The read is local, so a member without a leader answers it too.
+    let read = RangeRequest { serializable: true, ..identity.create_check() };
+    let term = identity.send_request(member, read).await?.header.raft_term;
     let metrics = member.read_metrics().await.unwrap_or_default();
     let find_flag = |name: &str| {
         let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
@@ -69,8 +70,12 @@ async fn derive_status(
     let mut has_space_alarm = None;
     // This request is a Raft proposal, so one member gets it. In etcd 3.4, its response has no header.
     if has_leader && is_leader != Some(false) {
-        let alarms = member.send_request(AlarmRequest {}).await?.alarms;
-        has_space_alarm = Some(alarms.iter().any(|entry| entry.alarm == ALARM_TYPE_NOSPACE));
+        has_space_alarm = match member.send_request(AlarmRequest {}).await {
+            Ok(response) => Some(response.alarms.iter().any(|it| it.alarm == ALARM_TYPE_NOSPACE)),
+            // etcd 3.4.42, 3.5.28 and 3.6.9 allow it only for the role `root`.
+            Err(error) if is_permission_error(&error) => None,
+            Err(error) => return Err(error),
+        };
     }
     Ok(MemberStatus {
         has_leader,

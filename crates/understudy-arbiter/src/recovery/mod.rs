@@ -8,10 +8,11 @@
 //!
 //! All these keys count only in the content in which they were written, so a further loss begins again.
 
+mod acceptance;
 mod completeness;
 mod pointers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,9 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{HostLiveness, HostRecord, StoredRecord};
+use understudy_protocol::time::WallTime;
 
+pub use self::acceptance::{Acceptance, MemberAgents, UncertainMatchPolicy, UnverifiedMatch};
 use self::completeness::get_remaining_wait;
 use crate::client::{Arbiter, decode_entry};
 use crate::content::{COMPLETION_KEY, CompletionRecord, Content};
@@ -41,7 +44,17 @@ const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_NAMED_HOST_COUNT: usize = 8;
 
 const ROSTER_KEY: &str = "recovery/roster";
-const REPORT_KEY_PREFIX: &str = "recovery/reports/";
+
+/// Says that a shard has every match of which a host has a replica or results.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+struct Report {
+    /// When the shard last answered this run of the agent before the loss, if it has.
+    last_answer_at: Option<WallTime>,
+}
+
+impl StoredRecord for Report {
+    const KEY_PREFIX: &'static str = "recovery/reports/";
+}
 
 /// The hosts that may have copies of the matches of a shard.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -154,7 +167,8 @@ impl Recovery {
 
     /// Stores that the shard has every match of which the host `name` has a replica or results.
     pub async fn write_report(&self, name: &str) -> Result<(), ArbiterError> {
-        let put = Transaction::create_put(&format!("{REPORT_KEY_PREFIX}{name}"), Vec::new());
+        let report = Report { last_answer_at: self.content.get_earlier_answer_time() };
+        let put = Transaction::create_put(&Report::format_key(name), report.encode_record());
         self.execute_write(put).await.map(drop)
     }
 
@@ -165,7 +179,7 @@ impl Recovery {
         }
         let (arbiter, store) = (&self.arbiter, self.get_store().await?);
         // An agent joins the roster before it reports.
-        let reported_names = list_reported_names(&store).await?;
+        let reported_names = BTreeSet::from_iter(read_reports(&store).await?.into_keys());
         let roster = read_roster(&store).await?.0;
         let classify_host = async |name: &String| {
             let is_running = arbiter.get_record::<HostLiveness>(name).await?.is_some();
@@ -281,11 +295,16 @@ impl Recovery {
     }
 }
 
-async fn list_reported_names(store: &Store) -> Result<BTreeSet<String>, ArbiterError> {
+/// Returns the reports of the present content by host name.
+async fn read_reports(store: &Store) -> Result<BTreeMap<String, Report>, ArbiterError> {
     let selection = Selection::Entries { limit: u32::MAX, changed_since: Revision(0) };
-    let scan = Scan::create_for_prefix(REPORT_KEY_PREFIX, REPORT_KEY_PREFIX.into(), selection);
-    let reports = store.scan_keys(scan).await?.entries.into_iter().filter(|it| !it.predates_loss);
-    Ok(reports.map(|entry| entry.key[REPORT_KEY_PREFIX.len()..].to_owned()).collect())
+    let scan = Scan::create_for_prefix(Report::KEY_PREFIX, Report::KEY_PREFIX.into(), selection);
+    let entries = store.scan_keys(scan).await?.entries.into_iter().filter(|it| !it.predates_loss);
+    entries
+        .map(|entry| {
+            Ok((entry.key[Report::KEY_PREFIX.len()..].to_owned(), decode_entry(&entry)?.value))
+        })
+        .collect()
 }
 
 fn join_names(hosts: &[(bool, String)]) -> String {

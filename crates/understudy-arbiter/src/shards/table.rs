@@ -165,7 +165,8 @@ impl Arbiter {
     }
 
     /// Makes the etcd cluster at `endpoints` a shard, and returns its index. If it already is a shard
-    /// other than the root, its endpoints are replaced. Otherwise it must have no key with the prefix.
+    /// other than the root, its endpoints are replaced. Otherwise it must have no key with the prefix,
+    /// or be an added shard of the fleet of this client.
     pub async fn add_shard(&self, endpoints: &[String]) -> Result<u8, ArbiterError> {
         let reject_shard = |cause: &str| {
             let endpoints = endpoints.join(",");
@@ -193,12 +194,33 @@ impl Arbiter {
         }
         let (root_id, store_id) = (self.assign_root_identity().await?, fastrand::u64(..));
         let stored = read_record::<ShardIdentity>(&store, create_call(), IDENTITY_NAME).await?;
-        let identity = match stored {
-            Some(stored) => stored.value,
-            None if count_keys(&store).await? > 0 => {
-                return reject_shard("already has keys with this key_prefix");
+        let has_fleet_key = match self.shards.trackers[0].get_identity() {
+            Some(it) => store.read_key(create_call(), &it.format_fleet_key()).await?.is_some(),
+            None => false,
+        };
+        let identity = match stored.map(|stored| stored.value) {
+            Some(identity) if identity.root_id == root_id => identity,
+            // Shard 0 has lost its identity while no agent ran.
+            Some(ShardIdentity { store_id, root_id: lost_id })
+                if has_fleet_key && store_id != lost_id =>
+            {
+                let identity = ShardIdentity { store_id, root_id };
+                repair_record(&store, IDENTITY_NAME, &identity, |it| it.value == identity).await?;
+                identity
             }
+            Some(identity) => identity,
             None => {
+                // A shard that has lost its identity while no agent ran is in use again.
+                let table = ShardTable::read_table(root, create_call()).await?;
+                let entry = (table.into_iter().flat_map(|table| table.value.shards))
+                    .find(|entry| entry.endpoints.iter().any(|url| endpoints.contains(url)));
+                let store_id = match entry {
+                    Some(entry) if has_fleet_key => entry.store_id,
+                    _ if count_keys(&store).await? > 0 => {
+                        return reject_shard("already has keys with this key_prefix");
+                    }
+                    _ => store_id,
+                };
                 ShardIdentity { store_id, root_id }.assign_identity(&store, create_call()).await?
             }
         };

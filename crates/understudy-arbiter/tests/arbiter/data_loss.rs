@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use understudy_arbiter::{
-    Arbiter, ArbiterConfig, ArbiterError, ClientIdentity, CreationCondition, ListOptions,
-    RecordEvidence, Versioned,
+    Acceptance, Arbiter, ArbiterConfig, ArbiterError, ClientIdentity, CreationCondition,
+    ListOptions, RecordEvidence, UncertainMatchPolicy, Versioned,
 };
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, Revision};
@@ -345,10 +345,16 @@ async fn an_operator_accepts_a_reported_record_and_gives_up_an_unreported_one() 
     wait_until_async(async || recovery.try_complete().await.unwrap(), TIMEOUT).await;
     let mut decisions = Vec::new();
     for (_, stored) in operator.list_records(ListOptions::default()).await.unwrap().records {
-        decisions.push(operator.accept_unverified_record(stored).await.unwrap().unwrap());
+        decisions.push(
+            operator.accept_unverified_record(stored, UncertainMatchPolicy::Keep).await.unwrap(),
+        );
     }
-    assert_eq!(decisions[0], create_record(1 + (2 << 28)));
-    assert!(decisions[1].end.is_some() && decisions[1].epoch == Epoch(2), "{decisions:?}");
+    assert_eq!(
+        decisions,
+        [Acceptance::Continues(create_record(1 + (2 << 28)).into()), Acceptance::Over]
+    );
+    let over = operator.get_record::<MatchRecord>("over").await.unwrap().unwrap().value;
+    assert!(over.end.is_some() && over.epoch == Epoch(2), "{over:?}");
 }
 
 #[tokio::test]

@@ -5,10 +5,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
-use understudy_arbiter::{Arbiter, ListOptions, RecordEvidence, Recovery, Versioned};
+use understudy_arbiter::{
+    Acceptance, Arbiter, ArbiterConfig, ArbiterError, ListOptions, RecordEvidence, Recovery,
+    UncertainMatchPolicy, Versioned,
+};
 use understudy_local_etcd::LocalEtcd;
-use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::records::{HostLiveness, MatchRecord};
 use understudy_protocol::time::WallTime;
 use understudy_testing::wait_until_async;
 
@@ -243,4 +246,90 @@ async fn a_restored_record_that_a_later_match_hides_is_deleted() {
     assert_eq!(read_match(&agent, "duel").await.as_ref(), Some(&later));
     remove_match(&agent, &later).await;
     store_match(&agent, &create_match("duel", 3, 1)).await;
+}
+
+#[tokio::test]
+async fn beside_two_dead_hosts_only_a_member_that_had_the_arbiter_until_its_loss_is_trusted() {
+    let (mut shards, isolated) = start_shards(1).await;
+    let connected = connect_agent(&shards[0].get_config(), "c").await;
+    let (stale, mut current) = (create_match("stale", 1, 0), create_match("current", 2, 0));
+    (current.primary.host.name, current.primary.host.agent) = ("c".into(), AgentId(9));
+    let stored = [store_match(&isolated, &stale).await, store_match(&connected, &current).await];
+    let mut contact_started_at = Instant::now();
+    while contact_started_at.elapsed() < Duration::from_secs(4) {
+        let sent_at = Instant::now();
+        read_match(&connected, "current").await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        if sent_at.elapsed() > Duration::from_secs(1) {
+            contact_started_at = Instant::now();
+        }
+    }
+    shards[0].replace_data(None).await.unwrap();
+
+    let names = BTreeSet::from(["a", "b", "c", "d"].map(String::from));
+    let no_names = BTreeSet::new();
+    for (arbiter, Versioned { value, revision }) in [&isolated, &connected].into_iter().zip(stored)
+    {
+        let (recovery, host) = (detect_loss(arbiter, 0).await, value.primary.host.clone());
+        retry_call(|| recovery.add_hosts(&names, &no_names)).await;
+        let liveness = HostLiveness { agent: host.agent, load: Default::default() };
+        retry_call(|| arbiter.put_record(&host.name, &liveness)).await;
+        restore_record(arbiter, revision, &MatchRecord { is_unverified: true, ..value }).await;
+        retry_call(|| recovery.write_report(&host.name)).await;
+    }
+    let recovery = detect_loss(&connected, 0).await;
+    retry_call(|| recovery.declare_absent_hosts_dead()).await;
+    wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
+    let accept_match = async |name, policy| {
+        let stored = read_match(&connected, name).await.unwrap();
+        retry_call(|| connected.accept_unverified_record(stored.clone(), policy)).await
+    };
+    assert_eq!(accept_match("stale", UncertainMatchPolicy::Keep).await, Acceptance::Uncertain);
+    assert_eq!(accept_match("stale", UncertainMatchPolicy::Lose).await, Acceptance::Over);
+    let acceptance = accept_match("current", UncertainMatchPolicy::Lose).await;
+    assert!(matches!(acceptance, Acceptance::Continues(_)), "{acceptance:?}");
+}
+
+#[tokio::test]
+async fn a_fleet_adds_its_shard_again_after_either_has_lost_its_identity() {
+    for emptied_index in [0, 1] {
+        let (mut shards, agent) = start_shards(2).await;
+        let stored = store_match(&agent, &create_ended_match("duel", 1, 1)).await;
+        shards[emptied_index].replace_data(None).await.unwrap();
+        let (config, endpoints) = (shards[0].get_config(), shards[1].get_endpoints());
+        let restarted = connect_agent(&config, "a").await;
+        retry_call(|| restarted.adopt_shards()).await;
+        let stranger = connect_client(&config).await;
+        let refusal = async || {
+            matches!(stranger.add_shard(&endpoints).await, Err(ArbiterError::InvalidRequest(_)))
+        };
+        wait_until_async(refusal, TIMEOUT).await;
+
+        assert_eq!(retry_call(|| restarted.add_shard(&endpoints)).await, 1);
+        retry_call(|| restarted.restore_pointers()).await;
+        assert_eq!(read_match(&restarted, "duel").await, (emptied_index == 0).then_some(stored));
+    }
+}
+
+#[tokio::test]
+async fn members_that_were_restored_as_separate_clusters_are_refused() {
+    let mut members = join_all((0..3).map(|_| start_member())).await;
+    // etcd derives both identifiers from these, and `etcdctl snapshot restore` has such defaults.
+    for member in &mut members {
+        member.add_flags(&[
+            "--initial-advertise-peer-urls=http://localhost:2380",
+            "--initial-cluster=member0=http://localhost:2380",
+        ]);
+        member.replace_data(None).await.unwrap();
+    }
+    let mut config = members[0].get_config();
+    if let ArbiterConfig::Etcd { endpoints, .. } = &mut config {
+        *endpoints = members.iter().flat_map(LocalEtcd::get_endpoints).collect();
+    }
+    let agent = connect_agent(&config, "a").await;
+    let is_refused = async || {
+        let result = agent.get_record::<MatchRecord>("duel").await;
+        result.is_err_and(|error| error.to_string().contains("with the same member ID as"))
+    };
+    wait_until_async(is_refused, TIMEOUT).await;
 }

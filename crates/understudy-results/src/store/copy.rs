@@ -22,6 +22,7 @@ use super::stream::StreamCopy;
 use crate::{Inventory, Order, Stream};
 
 const RECORD_FILE_NAME: &str = "record";
+const RUNNING_RECORD_FILE_NAME: &str = "running-record";
 
 /// The copy of the results of a match on this host. Methods that return [`io::Result`] wait for the disk,
 /// and call `report_progress` as they advance. No other method does.
@@ -105,20 +106,38 @@ impl MatchCopy {
 
     /// Stores the encoded record of the ended match, from which an arbiter that has lost it is restored.
     pub fn write_record(&self, bytes: &[u8]) -> io::Result<()> {
-        if self.read_record().is_ok_and(|stored| stored.as_deref() == Some(bytes)) {
+        self.write_hashed_file(RECORD_FILE_NAME, bytes)
+    }
+
+    /// Returns the bytes of the latest [`Self::write_record`], if they are intact.
+    pub fn read_record(&self) -> io::Result<Option<Vec<u8>>> {
+        self.read_hashed_file(RECORD_FILE_NAME)
+    }
+
+    /// Stores the latest encoded record without an end that a member on this host has known.
+    pub fn write_running_record(&self, bytes: &[u8]) -> io::Result<()> {
+        self.write_hashed_file(RUNNING_RECORD_FILE_NAME, bytes)
+    }
+
+    /// Returns the bytes of the latest [`Self::write_running_record`], if they are intact.
+    pub fn read_running_record(&self) -> io::Result<Option<Vec<u8>>> {
+        self.read_hashed_file(RUNNING_RECORD_FILE_NAME)
+    }
+
+    fn write_hashed_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if self.read_hashed_file(name).is_ok_and(|stored| stored.as_deref() == Some(bytes)) {
             return Ok(());
         }
         self.directory.create_directory()?;
         let mut file = NamedTempFile::new_in(&self.directory.path)?;
         file.write_all(&[blake3::hash(bytes).as_bytes(), bytes].concat())?;
         file.as_file().sync_data()?;
-        file.persist(self.directory.path.join(RECORD_FILE_NAME))?;
+        file.persist(self.directory.path.join(name))?;
         self.directory.sync_entries()
     }
 
-    /// Returns the bytes of the latest [`Self::write_record`], if they are intact.
-    pub fn read_record(&self) -> io::Result<Option<Vec<u8>>> {
-        let content = match fs::read(self.directory.path.join(RECORD_FILE_NAME)) {
+    fn read_hashed_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let content = match fs::read(self.directory.path.join(name)) {
             Err(error) if is_absence(&error) => return Ok(None),
             result => result?,
         };

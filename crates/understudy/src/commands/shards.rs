@@ -4,8 +4,10 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use understudy_arbiter::{Arbiter, ListOptions, MAX_HOSTS_PER_SHARD, MAX_SHARD_COUNT};
+use anyhow::{Result, bail, ensure};
+use understudy_arbiter::{
+    Acceptance, Arbiter, ListOptions, MAX_HOSTS_PER_SHARD, MAX_SHARD_COUNT, UncertainMatchPolicy,
+};
 use understudy_operator::AgentConfig;
 use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::records::MatchRecord;
@@ -39,10 +41,23 @@ pub enum ShardCommand {
     AcceptRecords {
         #[command(flatten)]
         arbiter: ArbiterLocation,
+        /// What to do with a match whose remaining members were cut off before the loss, and may have been replaced
+        #[arg(long, value_name = "ACTION", value_enum, default_value_t = UncertainAction::Keep)]
+        if_uncertain: UncertainAction,
         /// The matches; by default all unverified ones
         #[arg(value_name = "NAME")]
         names: Vec<String>,
     },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum UncertainAction {
+    /// Leave it unverified, and exit with an error
+    Keep,
+    /// Continue it, although its players may see it go back
+    Continue,
+    /// Record it as lost
+    Lose,
 }
 
 #[derive(clap::Args)]
@@ -56,12 +71,23 @@ impl ArbiterLocation {
     async fn connect_client(&self) -> Result<Arbiter> {
         Ok(Arbiter::connect_client(&AgentConfig::load_file(&self.agent_config)?.arbiter).await?)
     }
+
+    /// Returns a client that recognises the etcd clusters of this fleet. It needs the credentials.
+    async fn connect_fleet_client(&self) -> Result<Arbiter> {
+        let config = AgentConfig::load_file(&self.agent_config)?;
+        let credentials = HostCredentials::load_files(&config.credentials_directory)?;
+        understudy_agent::service::connect_arbiter(&config, &credentials, None).await
+    }
 }
 
 pub async fn run_command(command: ShardCommand) -> Result<()> {
     match command {
         ShardCommand::AddShard { arbiter, endpoints } => {
-            let arbiter = arbiter.connect_client().await?;
+            // Only a shard that shard 0 has forgotten needs the credentials.
+            let arbiter = match arbiter.connect_fleet_client().await {
+                Ok(client) => client,
+                Err(_) => arbiter.connect_client().await?,
+            };
             let shard_index = arbiter.add_shard(&endpoints).await?;
             // The shard has matches if a restore of shard 0 has removed it. Another shard may be down.
             if let Err(error) = arbiter.restore_pointers().await {
@@ -74,16 +100,18 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
             shards.iter().enumerate().try_for_each(|(index, urls)| print_shard(index, urls))
         }
         ShardCommand::AdoptEtcd(location) => {
-            let config = AgentConfig::load_file(&location.agent_config)?;
-            let credentials = HostCredentials::load_files(&config.credentials_directory)?;
-            let arbiter =
-                understudy_agent::service::connect_arbiter(&config, &credentials, None).await?;
+            let arbiter = location.connect_fleet_client().await?;
             arbiter.adopt_shards().await?;
             let shards = arbiter.list_shards().await?;
             shards.iter().enumerate().try_for_each(|(index, urls)| print_shard(index, urls))
         }
-        ShardCommand::AcceptRecords { arbiter, names } => {
-            accept_records(&arbiter.connect_client().await?, &names).await
+        ShardCommand::AcceptRecords { arbiter, if_uncertain, names } => {
+            let policy = match if_uncertain {
+                UncertainAction::Keep => UncertainMatchPolicy::Keep,
+                UncertainAction::Continue => UncertainMatchPolicy::Continue,
+                UncertainAction::Lose => UncertainMatchPolicy::Lose,
+            };
+            accept_records(&arbiter.connect_client().await?, &names, policy).await
         }
     }
 }
@@ -112,7 +140,11 @@ async fn complete_recoveries(arbiter: &Arbiter) -> Result<Instant> {
     }
 }
 
-async fn accept_records(arbiter: &Arbiter, names: &[String]) -> Result<()> {
+async fn accept_records(
+    arbiter: &Arbiter,
+    names: &[String],
+    policy: UncertainMatchPolicy,
+) -> Result<()> {
     let read_at = complete_recoveries(arbiter).await?;
     let mut records = arbiter.list_records::<MatchRecord>(ListOptions::default()).await?.records;
     records
@@ -121,13 +153,24 @@ async fn accept_records(arbiter: &Arbiter, names: &[String]) -> Result<()> {
     if let Some(name) = names.iter().find(|name| records.iter().all(|(other, _)| other != *name)) {
         bail!("no unverified match is named {name}");
     }
+    let mut uncertain_count = 0;
     for (name, record) in records {
-        let decision = match arbiter.accept_unverified_record(record).await? {
-            Some(record) if record.is_active() => format!("continues from epoch {}", record.epoch),
-            _ => "is over".into(),
+        let decision = match arbiter.accept_unverified_record(record, policy).await? {
+            Acceptance::Continues(record) => format!("continues from epoch {}", record.epoch),
+            Acceptance::Over => "is over".into(),
+            Acceptance::Uncertain => {
+                uncertain_count += 1;
+                "stays unverified".into()
+            }
         };
         print_line(format!("{name} {decision}"))?;
     }
+    ensure!(
+        uncertain_count == 0,
+        "the remaining members of {uncertain_count} of these matches were cut off before the data loss, and \
+         the dead hosts may have replaced them; repeat the command with `--if-uncertain lose`, or with \
+         `--if-uncertain continue` if the players may see the match go back"
+    );
     Ok(())
 }
 

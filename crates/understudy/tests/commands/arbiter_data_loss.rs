@@ -217,10 +217,16 @@ async fn ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter
     etcd.back_up_data(backup.path()).await.unwrap();
     cluster.start_match("later", "--primary-host host-1");
     ["earlier", "later"].iter().for_each(|name| stop_match(&cluster, name));
+    let id = cluster.start_match("running", "--primary-host host-1")["id"].clone();
+    let path = format!("cluster/hosts/host-1/state/results/{}/running-record", get_text(&id));
+    wait_until(|| cluster.get_path(&path).exists(), TIMEOUT);
     kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
     etcd.replace_data(Some(backup.path())).await.unwrap();
     cluster.restart_dead_agents();
-    wait_for_listing(&cluster, &[["earlier", "ended"], ["later", "ended"], ["one", "lost"]]);
+    wait_for_listing(
+        &cluster,
+        &[["earlier", "ended"], ["later", "ended"], ["one", "lost"], ["running", "lost"]],
+    );
     assert!(cluster.run_command("match logs later").ends_with("end\n"));
     cluster.run_command("match files earlier --output-dir files");
 }

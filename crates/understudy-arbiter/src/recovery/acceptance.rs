@@ -1,0 +1,173 @@
+//! Decides the matches whose records no primary has confirmed after a data loss.
+
+use std::time::{Duration, SystemTime};
+
+use understudy_protocol::records::{HostLiveness, MatchRecord, Member};
+
+use super::{read_reports, read_roster};
+use crate::client::{Arbiter, Versioned};
+use crate::error::ArbiterError;
+use crate::store::{Call, Queue};
+
+/// A host whose last answer before a loss precedes that of another by more than this was cut off. An agent gets
+/// an answer every 0.5 s, and the rest covers the difference between two clocks.
+const MAX_ANSWER_LAG: Duration = Duration::from_secs(2);
+
+const NO_MEMBER_REASON: &str =
+    "the arbiter has lost data, and no member has reported the match since";
+const REPLACED_MEMBER_REASON: &str =
+    "the arbiter has lost data, and the remaining members may have been replaced";
+
+/// The best condition among the agents of the members of a record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemberAgents {
+    /// One runs.
+    Running,
+    /// One may return.
+    Absent,
+    /// None returns.
+    Replaced,
+}
+
+/// What a completed recovery shows about an unverified match.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UnverifiedMatch {
+    /// It has ended and expired among the lost writes. Its record is deleted without a tombstone, so a replica
+    /// that exists after all can still offer it.
+    Expired,
+    /// No replica of it exists.
+    Lost,
+}
+
+/// What an operator has chosen for a match whose remaining members may have been replaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UncertainMatchPolicy {
+    /// It stays unverified.
+    Keep,
+    /// It continues, although players may see it go back.
+    Continue,
+    /// It is recorded as lost.
+    Lose,
+}
+
+/// The result of [`Arbiter::accept_unverified_record`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Acceptance {
+    /// The match has this verified record.
+    Continues(Box<MatchRecord>),
+    /// The match has ended, is lost or is deleted.
+    Over,
+    /// The record is unchanged, since a later one may have run on the dead hosts.
+    Uncertain,
+}
+
+impl Arbiter {
+    /// Returns what has become of the match of `stored`, if that is unverified and the recovery shows it.
+    pub fn judge_unverified_match(
+        &self,
+        stored: &Versioned<MatchRecord>,
+        agents: MemberAgents,
+    ) -> Option<UnverifiedMatch> {
+        if !stored.value.is_unverified {
+            return None;
+        }
+        let is_reported = !self.predates_data_loss(stored.revision);
+        // Replicas and results are on at least two hosts.
+        match (self.count_unreported_hosts(stored.revision)?, is_reported, agents) {
+            (0 | 1, false, MemberAgents::Running) => Some(UnverifiedMatch::Expired),
+            (0, false, _) | (0, true, MemberAgents::Replaced) => Some(UnverifiedMatch::Lost),
+            _ => None,
+        }
+    }
+
+    /// Lets the unverified record `stored` continue in a new generation if a host has offered it since the data
+    /// loss and one of its agents remains, and otherwise records that the match is lost.
+    pub async fn accept_unverified_record(
+        &self,
+        mut stored: Versioned<MatchRecord>,
+        policy: UncertainMatchPolicy,
+    ) -> Result<Acceptance, ArbiterError> {
+        let id = stored.value.descriptor.id;
+        while stored.value.is_unverified {
+            self.start_complete_read().await?;
+            let (record, name) = (&stored.value, &stored.value.descriptor.name);
+            let mut member_agents = Vec::new();
+            for member in record.list_members() {
+                member_agents.push((self.read_member_agent(member).await?, member));
+            }
+            let agents = member_agents.iter().map(|it| it.0).min().expect("a match has a primary");
+            if self.judge_unverified_match(&stored, agents) == Some(UnverifiedMatch::Expired)
+                && self.delete_record::<MatchRecord>(name, Some(stored.revision)).await?
+            {
+                return Ok(Acceptance::Over);
+            }
+            member_agents.retain(|(agent, _)| *agent == MemberAgents::Running);
+            let running_members = Vec::from_iter(member_agents.into_iter().map(|it| it.1));
+            let loss_reason = match policy {
+                _ if self.predates_data_loss(stored.revision)
+                    || agents == MemberAgents::Replaced =>
+                {
+                    Some(NO_MEMBER_REASON)
+                }
+                UncertainMatchPolicy::Continue => None,
+                _ if self.is_latest_record(&stored, &running_members).await? => None,
+                UncertainMatchPolicy::Lose => Some(REPLACED_MEMBER_REASON),
+                UncertainMatchPolicy::Keep => return Ok(Acceptance::Uncertain),
+            };
+            let decision = match loss_reason {
+                Some(reason) => record.create_loss(reason.into(), SystemTime::now().into()),
+                None => record.create_acceptance().ok_or_else(|| {
+                    ArbiterError::InvalidRequest(format!(
+                        "match {name} is at epoch {}, which no generation follows",
+                        record.epoch
+                    ))
+                })?,
+            };
+            let current = self.compare_and_swap(name, stored.revision, &decision).await?;
+            match current.filter(|current| current.value.descriptor.id == id) {
+                Some(current) => stored = current,
+                None => return Ok(Acceptance::Over),
+            }
+        }
+        Ok(match stored.value.end {
+            None => Acceptance::Continues(Box::new(stored.value)),
+            Some(_) => Acceptance::Over,
+        })
+    }
+
+    async fn read_member_agent(
+        &self,
+        Member { host, .. }: &Member,
+    ) -> Result<MemberAgents, ArbiterError> {
+        let liveness = self.get_record::<HostLiveness>(&host.name).await?;
+        Ok(match liveness {
+            Some(liveness) if liveness.value.agent == host.agent => MemberAgents::Running,
+            _ if self.is_agent_replaced(host).await? => MemberAgents::Replaced,
+            _ => MemberAgents::Absent,
+        })
+    }
+
+    /// Returns whether no record of the match has followed the offer `stored`, as far as the reports show.
+    ///
+    /// A later record has two members, so one of them has offered it unless two hosts have not reported. Then a
+    /// member that could read its record until the shard failed would have learned of its replacement.
+    async fn is_latest_record(
+        &self,
+        stored: &Versioned<MatchRecord>,
+        running_members: &[&Member],
+    ) -> Result<bool, ArbiterError> {
+        if self.count_unreported_hosts(stored.revision).is_none_or(|count| count <= 1) {
+            return Ok(true);
+        }
+        let shard_index = stored.value.descriptor.arbiter_shard;
+        let store = self.shards.get_store(Call::new(Queue::Reads), shard_index).await?;
+        let (reports, (roster, _)) = tokio::try_join!(read_reports(&store), read_roster(&store))?;
+        let failed_at = reports.values().filter_map(|report| report.last_answer_at).max();
+        Ok(running_members.iter().any(|Member { host, .. }| match reports.get(&host.name) {
+            Some(report) => (report.last_answer_at.zip(failed_at))
+                .is_some_and(|(answered_at, failed_at)| failed_at - answered_at <= MAX_ANSWER_LAG),
+            // Earlier releases give no evidence, and trust each member.
+            None => roster.unreporting_names.contains(&host.name),
+        }))
+    }
+}
