@@ -199,7 +199,7 @@ impl Arbiter {
                     stored = self.compare_and_swap(name, *revision, value).await?;
                 }
                 Some(other) if other.value.descriptor.id != *id => {
-                    self.delete_superseded_record(other).await?;
+                    self.delete_superseded_record(name, other).await?;
                     stored = self.get_record(name).await?;
                 }
                 Some(other) => stored = self.compare_and_swap(name, other.revision, record).await?,
@@ -208,20 +208,20 @@ impl Arbiter {
         Ok(stored)
     }
 
-    /// Deletes `stored`, unless it has changed, for another match of its name. An ended match was removed
+    /// Deletes the given record of `name`, unless it has changed, for another match of that name. An ended match was removed
     /// before that one started. Any other may still run, and return once the name is free.
     pub(crate) async fn delete_superseded_record(
         &self,
+        name: &str,
         Versioned { value, revision }: &Versioned<MatchRecord>,
     ) -> Result<(), ArbiterError> {
         if value.end.is_some() {
             return self
-                .write_tombstone(&value.descriptor, *revision, Duration::ZERO)
+                .write_tombstone(name, value.descriptor.id, *revision, Duration::ZERO)
                 .await
                 .map(drop);
         }
-        let (call, key) =
-            (Call::new(Queue::Background), MatchRecord::format_key(&value.descriptor.name));
+        let (call, key) = (Call::new(Queue::Background), MatchRecord::format_key(name));
         self.shards.replace_key(call, &key, *revision, None).await.map(drop)
     }
 }

@@ -61,8 +61,12 @@ impl Arbiter {
         self.log_removal::<MatchRecord>(&descriptor.name, stored.revision).await?;
         let absent_revision = join_revision(descriptor.arbiter_shard, Revision(0));
         // If a data loss has deleted the record, the tombstone prevents its restoration.
-        let is_absent = self.write_tombstone(descriptor, stored.revision, retention).await?
-            || self.write_tombstone(descriptor, absent_revision, retention).await?;
+        let is_absent = self
+            .write_tombstone(&descriptor.name, descriptor.id, stored.revision, retention)
+            .await?
+            || self
+                .write_tombstone(&descriptor.name, descriptor.id, absent_revision, retention)
+                .await?;
         if !is_absent || descriptor.arbiter_shard == 0 {
             return Ok(is_absent);
         }
@@ -95,22 +99,23 @@ impl Arbiter {
         Ok(())
     }
 
-    /// Replaces the key of `descriptor` in its shard by a tombstone, and returns whether it had the revision
+    /// Replaces the record `name` by the tombstone of the match `id`, and returns whether it had the revision
     /// `expected`.
     pub(crate) async fn write_tombstone(
         &self,
-        descriptor: &MatchDescriptor,
+        name: &str,
+        id: MatchId,
         expected: Revision,
         retention: Duration,
     ) -> Result<bool, ArbiterError> {
         let (key, (shard_index, expected)) =
-            (MatchRecord::format_key(&descriptor.name), split_revision(expected));
+            (MatchRecord::format_key(name), split_revision(expected));
         let call = self.start_call(Queue::Background).await;
         let store = self.shards.get_store(call, shard_index).await?;
         loop {
             let mut delete =
                 create_write(&key, Some(expected), store.get_observed_revision(), None);
-            let (key, value) = (format_tombstone_key(descriptor.id), encode_tombstone(retention));
+            let (key, value) = (format_tombstone_key(id), encode_tombstone(retention));
             delete.writes.push(Write::Put { key, value });
             match store.execute_transaction(call, delete).await? {
                 // The delete of another key has written the fence.

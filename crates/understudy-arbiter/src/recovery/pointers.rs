@@ -156,10 +156,10 @@ impl Arbiter {
                 if !should_replace_visible_record(&hidden.value, &visible.value) {
                     return match hidden.value.is_active() {
                         true => Ok(()),
-                        false => self.delete_superseded_record(&hidden).await,
+                        false => self.delete_superseded_record(name, &hidden).await,
                     };
                 }
-                self.delete_superseded_record(&visible).await?;
+                self.delete_superseded_record(name, &visible).await?;
             }
             shards.release_pointer(create_call(), &key).await?;
         }
