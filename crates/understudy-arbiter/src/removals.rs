@@ -23,6 +23,9 @@ const LOG_COUNT: u64 = 4096;
 /// dropped, and a creation from before it is then refused.
 const MAX_REMOVAL_COUNT: usize = 8;
 
+/// Release `fea19856` logs the revisions of the store without a base. Each base exceeds this.
+const MAX_BASELESS_REVISION: Revision = Revision(1 << 44);
+
 /// The latest removals of the keys that share a log.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct RemovalLog {
@@ -97,10 +100,14 @@ impl Arbiter {
         let (key_hash, log_name) = locate_key(key);
         let log =
             self.get_record::<RemovalLog>(&log_name).await?.map(|it| it.value).unwrap_or_default();
+        let (shard_index, revision) = split_revision(revision);
+        let content = self.shards.find_content(shard_index);
         let is_later = |&(hash, removed): &(u64, Revision)| {
-            hash == key_hash
-                && removed >= revision
-                && split_revision(removed).0 == split_revision(revision).0
+            let (removed_index, mut removed) = split_revision(removed);
+            if let Some(content) = content.as_ref().filter(|_| removed < MAX_BASELESS_REVISION) {
+                removed = content.add_base(removed);
+            }
+            hash == key_hash && removed_index == shard_index && removed >= revision
         };
         Ok(log.generation > log.removals.len() as u64 || log.removals.iter().any(is_later))
     }
@@ -169,7 +176,26 @@ impl Arbiter {
 
 #[cfg(test)]
 mod tests {
+    use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+    use understudy_protocol::records::MatchRecord;
+
     use super::*;
+
+    #[tokio::test]
+    async fn recognises_a_removal_that_is_logged_without_the_base() {
+        let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+        let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+        let arbiter = Arbiter::connect_client(&etcd.get_config()).await.unwrap();
+        arbiter.log_removal::<MatchRecord>("duel", Revision(7)).await.unwrap();
+        let content = arbiter.shards.find_content(0).unwrap();
+        for (known, expected) in [(7, true), (8, false)] {
+            let known = content.add_base(Revision(known));
+            assert_eq!(
+                arbiter.may_have_logged_removal("matches/duel", known).await.unwrap(),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn ignores_removals_of_other_keys_until_the_log_overflows() {

@@ -222,7 +222,7 @@ impl Arbiter {
 
     /// Returns whether the host `name` was removed after the latest data loss of shard 0. After an earlier
     /// removal, it may have registered again among the lost writes.
-    pub(crate) async fn has_host_tombstone(&self, name: &str) -> Result<bool, ArbiterError> {
+    pub async fn has_host_tombstone(&self, name: &str) -> Result<bool, ArbiterError> {
         let key = format_host_tombstone_key(name);
         let tombstone = self.shards.root.read_key(Call::new(Queue::Reads), &key).await?;
         Ok(tombstone.is_some_and(|entry| !entry.predates_loss))

@@ -38,6 +38,7 @@ mod tokens;
 mod unverified_matches;
 mod upgrade_gate;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -87,6 +88,8 @@ pub struct ApiState {
     settlement_request: tokio::sync::Notify,
     /// Whether the arbiter may have records from before a data loss, which no host lets expire or announces.
     has_restored_records: AtomicBool,
+    /// The hosts that were known at a data loss of shard 0, until their removal. An absent one has no record since.
+    roster_names: parking_lot::Mutex<BTreeSet<String>>,
     upgrade_gate: UpgradeGate,
     monitoring_samples: MonitoringSamples,
     /// Keeps a host from exporting or fetching the files of one match twice at a time.
@@ -121,6 +124,7 @@ impl ApiState {
             is_shutting_down: AtomicBool::new(false),
             settlement_request: tokio::sync::Notify::new(),
             has_restored_records: AtomicBool::new(false),
+            roster_names: Default::default(),
             upgrade_gate: UpgradeGate::new(),
             monitoring_samples: MonitoringSamples::default(),
             export_locks: MatchLocks::default(),

@@ -194,7 +194,11 @@ impl ApiState {
             AgentCondition::Silent | AgentCondition::Expired => MemberAgents::Absent,
             AgentCondition::Replaced => MemberAgents::Replaced,
         };
-        self.arbiter.judge_unverified_match(stored, agents)
+        self.arbiter.judge_unverified_match(
+            stored,
+            agents,
+            self.expiry.get_retention(&stored.value, []),
+        )
     }
 
     /// Records the loss of a match that no remaining member can continue, or deletes such a match
@@ -222,9 +226,8 @@ impl ApiState {
                 self.arbiter.delete_record::<MatchRecord>(name, Some(stored.record.revision));
             return Ok((!delete.await?).then_some(stored));
         }
-        let replaced_hosts = (record.list_members().map(|member| &member.host)).filter(|host| {
-            record.is_active() && hosts.get_condition(host) == AgentCondition::Replaced
-        });
+        let replaced_hosts = (record.list_members().map(|member| &member.host))
+            .filter(|host| hosts.get_condition(host) == AgentCondition::Replaced);
         let checks = Vec::from_iter(replaced_hosts.map(|it| self.arbiter.is_agent_replaced(it)));
         if try_join_all(checks).await?.contains(&false) {
             return Ok(Some(stored));

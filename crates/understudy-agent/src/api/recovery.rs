@@ -76,11 +76,25 @@ async fn sweep_tombstones(state: &ApiState) {
     let mut bucket = fastrand::u8(..);
     loop {
         sleep(SWEEP_INTERVAL).await;
+        forget_removed_hosts(state).await;
         bucket = bucket.wrapping_add(1);
         if state.is_first_agent_of_class()
             && let Err(error) = state.arbiter.sweep_tombstones(bucket).await
         {
             tracing::debug!(%error, bucket, "cannot delete expired tombstones");
+        }
+    }
+}
+
+async fn forget_removed_hosts(state: &ApiState) {
+    let mut names = state.roster_names.lock().clone();
+    if !names.is_empty() {
+        let hosts = state.node.get_membership().list_hosts();
+        hosts.iter().for_each(|host| _ = names.remove(&host.record.identity.name));
+    }
+    for name in names {
+        if state.arbiter.has_host_tombstone(&name).await.unwrap_or(false) {
+            state.roster_names.lock().remove(&name);
         }
     }
 }
@@ -131,6 +145,13 @@ async fn report_matches(
         let set = if is_reporting { &mut names } else { &mut unreporting_names };
         set.insert(host.record.identity.name);
     }
+    {
+        let mut roster_names = state.roster_names.lock();
+        names.extend(roster_names.difference(&unreporting_names).cloned());
+        if shard_index == 0 {
+            roster_names.clone_from(&names);
+        }
+    }
     node.get_membership().renew_registration();
     let restore_shard = async {
         retry_step("join the recovery of the arbiter", || async {
@@ -144,6 +165,12 @@ async fn report_matches(
         .await;
         if shard_index == 0 {
             node.restore_member_pointers().await;
+        }
+        // An agent that has started since a loss of shard 0 knows no host that has been absent since then.
+        if let Ok(root_names) = arbiter.list_roster_hosts().await {
+            retry_step("extend the roster", || recovery.add_hosts(&root_names, &unreporting_names))
+                .await;
+            state.roster_names.lock().extend(root_names);
         }
     };
     tokio::join!(restore_shard, restore_members(state, arbiter, shard_index));

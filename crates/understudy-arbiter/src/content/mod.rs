@@ -174,7 +174,7 @@ impl Content {
         self.record.lost_at.map_or(Revision(0), |_| self.add_base(self.guard.content_revision))
     }
 
-    fn add_base(&self, revision: Revision) -> Revision {
+    pub(crate) fn add_base(&self, revision: Revision) -> Revision {
         Revision(self.record.base_revision + revision.0)
     }
 

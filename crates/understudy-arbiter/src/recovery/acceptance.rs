@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use understudy_protocol::records::{HostLiveness, MatchRecord, Member};
+use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord, Member};
+use understudy_protocol::time::WallTime;
 
 use super::{read_reports, read_roster};
 use crate::client::{Arbiter, Versioned};
@@ -62,20 +63,25 @@ pub enum Acceptance {
 }
 
 impl Arbiter {
-    /// Returns what has become of the match of `stored`, if that is unverified and the recovery shows it.
+    /// Returns what has become of the match of `stored`, if that is unverified and a recovery in which
+    /// all hosts have reported shows it. `retention` is that of its results.
     pub fn judge_unverified_match(
         &self,
         stored: &Versioned<MatchRecord>,
         agents: MemberAgents,
+        retention: Duration,
     ) -> Option<UnverifiedMatch> {
         if !stored.value.is_unverified {
             return None;
         }
         let is_reported = !self.predates_data_loss(stored.revision);
-        // Replicas and results are on at least two hosts.
-        match (self.count_unreported_hosts(stored.revision)?, is_reported, agents) {
-            (0 | 1, false, MemberAgents::Running) => Some(UnverifiedMatch::Expired),
-            (0, false, _) | (0, true, MemberAgents::Replaced) => Some(UnverifiedMatch::Lost),
+        let age = WallTime::from(SystemTime::now()) - stored.value.descriptor.created_at;
+        match agents {
+            _ if self.count_unreported_hosts(stored.revision) != Some(0) => None,
+            MemberAgents::Running if !is_reported && age >= retention => {
+                Some(UnverifiedMatch::Expired)
+            }
+            MemberAgents::Replaced => Some(UnverifiedMatch::Lost),
             _ => None,
         }
     }
@@ -96,7 +102,12 @@ impl Arbiter {
                 member_agents.push((self.read_member_agent(member).await?, member));
             }
             let agents = member_agents.iter().map(|it| it.0).min().expect("a match has a primary");
-            if self.judge_unverified_match(&stored, agents) == Some(UnverifiedMatch::Expired)
+            let primary_host = self.get_record::<HostRecord>(&record.primary.host.name).await?;
+            let retention =
+                (primary_host.map(|host| host.value.retention_seconds).filter(|it| *it > 0))
+                    .map_or(Duration::MAX, Duration::from_secs);
+            if self.judge_unverified_match(&stored, agents, retention)
+                == Some(UnverifiedMatch::Expired)
                 && self.delete_record::<MatchRecord>(name, Some(stored.revision)).await?
             {
                 return Ok(Acceptance::Over);

@@ -86,6 +86,11 @@ impl Arbiter {
         Some(Recovery { arbiter: self.clone(), shard_index, content })
     }
 
+    /// Returns the reporting hosts in the roster of the latest recovery of shard 0.
+    pub async fn list_roster_hosts(&self) -> Result<BTreeSet<String>, ArbiterError> {
+        Ok(read_roster(&self.shards.root).await?.0.names)
+    }
+
     /// Returns whether the host `name` is in the roster of the latest recovery of shard 0, and not removed since.
     pub async fn is_host_in_roster(&self, name: &str) -> Result<bool, ArbiterError> {
         let Roster { names, unreporting_names, .. } = read_roster(&self.shards.root).await?.0;

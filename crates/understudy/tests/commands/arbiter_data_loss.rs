@@ -415,6 +415,10 @@ async fn the_name_of_a_match_on_absent_hosts_stays_taken_until_an_operator_decla
     };
     wait_until(names_absent_hosts, TIMEOUT);
 
+    // A second loss waits for them too.
+    etcd.replace_data(None).await.unwrap();
+    wait_until(names_absent_hosts, TIMEOUT);
+
     // The declaration is wrong. The match plays on, and is restored once its name is free.
     cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
     wait_until(|| create_start("host-1", "host-4").output().unwrap().status.success(), TIMEOUT);
