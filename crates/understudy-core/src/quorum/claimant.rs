@@ -216,7 +216,15 @@ impl Claimant {
         {
             return false;
         }
-        let has_failed = |member: &SealedMember| self.failed_sources.contains(&member.replica);
+        // The log of a later epoch could discard the local process, and its source has none to replace that.
+        let is_harmful = |member: &SealedMember| {
+            state.process.is_some()
+                && member.reply.execution.process.is_none()
+                && member.reply.log_end.epoch > log_end.epoch
+        };
+        let has_failed = |member: &SealedMember| {
+            self.failed_sources.contains(&member.replica) || is_harmful(member)
+        };
         let working_count = self.sealed_members.iter().filter(|it| !has_failed(it)).count();
         let needs_all = working_count + 1 < state.get_members().get_seal_size();
         let highest = (self.sealed_members.iter())

@@ -563,3 +563,20 @@ fn the_only_follower_keeps_a_blocked_process_until_its_copy_is_complete() {
         wait_until_settled(cluster, 3 * SECOND);
     });
 }
+
+#[test]
+fn a_primary_whose_process_fails_in_a_partition_does_not_discard_the_process_of_its_rival() {
+    for heal_delay in [20, 500, 900].map(|it| it * MILLISECOND) {
+        run_scenario(2, |cluster| {
+            (0..7).for_each(|host| cluster.network.hosts[host].is_cordoned = true);
+            let hosts = list_hosts(cluster);
+            cluster.inject_fault(hosts[0], Fault::Cut(1 << hosts[1], 1 << hosts[1]), FOREVER);
+            assert!(cluster.run_until(5 * SECOND, |cluster| get_record(cluster).epoch.0 == 3));
+            cluster.run_for(100 * MILLISECOND);
+            cluster.inject_fault(hosts[0], Fault::ProcessFailure, 0);
+            cluster.run_for(heal_delay);
+            cluster.network.cuts.iter_mut().flatten().for_each(|cut| cut.end = cluster.now);
+            wait_until_settled(cluster, 3 * SECOND);
+        });
+    }
+}

@@ -160,6 +160,17 @@ impl Primary {
             .map(Progress::get_id)
     }
 
+    /// Returns whether this primary has no process, and its log could discard that of `member`, which has run
+    /// steps after their common prefix. That process may be the last, so the member gets no log.
+    pub(super) fn endangers_process(&self, state: &ReplicaState, member: &Progress) -> bool {
+        let Stream::Probing(Some(base)) = member.stream else { return false };
+        state.process.is_none()
+            && self.quorum.current.contains(member.get_id())
+            && member.condition != Condition::Gone
+            && (member.execution.and_then(|it| it.process))
+                .is_some_and(|process| process.step > state.log.find_boundary(base.offset).step)
+    }
+
     /// Returns whether `member` is the primary that has handed over to this one after a vote, while a
     /// further member may have the winning result.
     fn has_lost_vote(&self, state: &ReplicaState, member: &Progress) -> bool {
@@ -298,6 +309,11 @@ impl Primary {
         let successor = next_member
             .or_else(|| self.choose_successor(state, is_suitable))
             .or_else(find_silent_member)
+            .or_else(|| {
+                self.list_members()
+                    .find(|it| self.endangers_process(state, it))
+                    .map(Progress::get_id)
+            })
             .or_else(|| self.find_member_with_exit(state).filter(|_| self.is_unrecoverable()));
         successor.map(|successor| (successor, cause))
     }

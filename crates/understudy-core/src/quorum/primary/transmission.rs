@@ -96,7 +96,10 @@ impl Primary {
         };
         for index in 0..self.followers.len() {
             let follower = &self.followers[index];
-            if follower.condition == Condition::Gone || self.is_deferred(follower) {
+            if follower.condition == Condition::Gone
+                || self.is_deferred(follower)
+                || self.endangers_process(state, follower)
+            {
                 continue;
             }
             let (mut demand, standing) =
