@@ -137,6 +137,16 @@ fn write_probe(path: &Path) -> io::Result<()> {
     std::fs::remove_file(path)
 }
 
+/// Returns whether a lack of space explains the `error` of a few small writes in `directory`.
+pub(crate) fn is_disk_full(directory: &Path, error: &anyhow::Error) -> bool {
+    const MIN_FREE_COUNT: u64 = 64;
+    let mut kinds = error.chain().filter_map(|it| it.downcast_ref()).map(io::Error::kind);
+    kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+        || rustix::fs::statvfs(directory).is_ok_and(|disk| {
+            disk.f_bavail < MIN_FREE_COUNT || disk.f_files > 0 && disk.f_favail < MIN_FREE_COUNT
+        })
+}
+
 /// Runs `operation` on a thread that may block.
 pub(crate) async fn run_blocking<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
     operation: impl FnOnce() -> Result<T, E> + Send + 'static,

@@ -116,6 +116,7 @@ impl HostFiles {
         progress: &Progress,
     ) -> io::Result<Vec<FileResult>> {
         let (mut results, mut recorded_bytes) = (Vec::new(), 0);
+        let _lease = self.cache.create_lease();
         // A path precedes its ancestors.
         for (path, &scope) in self.plan.iter().rev() {
             let describe_error = |error: io::Error| {

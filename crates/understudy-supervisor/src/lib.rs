@@ -35,7 +35,7 @@ mod visibility;
 pub use chunk_buffer::ChunkBuffer;
 pub use compatibility::{get_compatibility_class, has_cpuid_faulting};
 pub use content_access::ContentPolicy;
-pub use content_cache::{ContentCache, ContentReader, ContentWriter, TreePart};
+pub use content_cache::{CacheLease, ContentCache, ContentReader, ContentWriter, TreePart};
 pub use error::{ProcessError, SnapshotError};
 pub use export::{ExportDelay, unpack_archive};
 pub use host_files::HostFiles;

@@ -1,7 +1,8 @@
 //! The system tree of this host: its libraries and runtimes, hashed once for each version.
 
 use std::collections::HashMap;
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
@@ -9,6 +10,8 @@ use std::time::{Duration, Instant};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
+use crate::content_cache::copy_bytes;
+use crate::host_paths::{convert_path, open_regular_file};
 use crate::lazy_tree::{
     CheckDepth, MAX_STATUS_THREAD_COUNT, ScanStore, TreeScan, TreeScanner, prepare_directory,
 };
@@ -219,6 +222,21 @@ impl SystemFiles {
         open_trees.retain(|_, tree| tree.strong_count() > 0);
         let shared_tree = open_trees.entry(reference.hash).or_insert_with(|| Arc::downgrade(&tree));
         Ok(shared_tree.upgrade().unwrap_or(tree))
+    }
+
+    /// Opens the file at the path of `content`, if the latest version lists it. The caller verifies its bytes.
+    pub fn open_original(&self, content: &ContentReference) -> Option<File> {
+        self.find_latest_tree()?.scan.find_file(content)?;
+        open_regular_file(convert_path(&content.path)).ok()
+    }
+
+    /// Returns whether [`Self::open_original`] gives the bytes of `content`. It copies nothing.
+    pub fn verify_original(&self, content: &ContentReference, progress: &Progress) -> bool {
+        let mut hasher = blake3::Hasher::new();
+        self.open_original(content).is_some_and(|file| {
+            copy_bytes(file.take(content.size), &mut hasher, progress).is_ok()
+                && ContentHash(hasher.finalize().into()) == content.hash
+        })
     }
 
     /// Like [`ContentCache::import_original`]. If the latest version wrongly lists `content`, the next

@@ -180,7 +180,7 @@ pub(crate) fn capture_tree(
     let groups = std::mem::take(&mut scan.groups);
     let new_groups =
         groups.iter().filter(|group| !cache.is_imported(&group.sources, group.is_pack));
-    cache.check_free_space(new_groups.map(|group| group.byte_count).sum())?;
+    cache.check_space_beyond_reserve(new_groups.map(|group| group.byte_count).sum())?;
     let mut packs = Vec::new();
     for Group { sources, entry_indices, is_pack, .. } in groups {
         if is_pack {

@@ -26,7 +26,7 @@ use understudy_supervisor::{
 use super::Node;
 use crate::claim_collector::ClaimCollector;
 use crate::cpu_monitor::{ShardDropCounters, run_cpu_monitor};
-use crate::disk::monitor_directory;
+use crate::disk::{is_disk_full, monitor_directory};
 use crate::heap::run_heap_trimming;
 use crate::host::Host;
 use crate::load::LoadTracker;
@@ -39,7 +39,9 @@ use crate::metrics::Metrics;
 use crate::results::LocalResults;
 use crate::shard::{BacklogTracker, ShardResources, spawn_shard};
 use crate::spare_pool::SparePool;
-use crate::transfer::{accept_links, run_image_eviction, run_tree_completion};
+use crate::transfer::{
+    accept_links, run_cache_eviction, run_cache_repair, run_image_eviction, run_tree_completion,
+};
 use crate::transfer_state::images::Images;
 use crate::transfer_state::scheduler::TransferScheduler;
 
@@ -73,7 +75,7 @@ fn hash_system_files(config: &AgentConfig) -> std::io::Result<SystemFiles> {
     for (key, paths) in [("hidden_paths", &config.hidden_paths[..]), ("system_paths", system_paths)]
     {
         for path in paths.iter().filter(|path| path.try_exists().is_ok_and(|exists| !exists)) {
-            tracing::warn!(?path, "an entry of {key} does not exist");
+            tracing::info!(?path, "an entry of {key} does not exist yet");
         }
     }
     let mut logged_at: Option<Instant> = None;
@@ -127,9 +129,14 @@ impl Node {
         });
         let launcher = Launcher::new(content_cache.clone(), ContentPolicy::Isolated)
             .context("cannot prepare the match runtime")?;
-        run_test_program(state_directory)
-            .await
-            .context("this host cannot run matches (see `understudy doctor`)")?;
+        // Only a running agent serves and expires the results that fill a disk.
+        let fault = match run_test_program(state_directory).await {
+            Err(error) if is_disk_full(state_directory, &error) => Some(format!("{error:#}")),
+            result => {
+                result.context("this host cannot run matches (see `understudy doctor`)")?;
+                None
+            }
+        };
         let system_files = Arc::new(system_files.await??);
         let peer_sockets = bind_peer_sockets(config.peer_address, shard_count)
             .with_context(|| format!("cannot bind peer_address {}", config.peer_address))?;
@@ -177,6 +184,7 @@ impl Node {
                 notify_shards()
             })
             .await?;
+        membership.set_fault(FaultSource::Processes, fault);
 
         let load = LoadTracker::new(
             limits.get_replica_capacity(),
@@ -245,6 +253,8 @@ impl Node {
         tokio::spawn(run_image_eviction(host.clone()));
         tokio::spawn(run_pool_expiry(host.clone()));
         tokio::spawn(run_tree_completion(host.clone()));
+        tokio::spawn(run_cache_eviction(host.clone()));
+        tokio::spawn(run_cache_repair(host.clone()));
         tokio::spawn({
             let host = host.clone();
             async move { host.member_limit.run_updates(&host.membership).await }

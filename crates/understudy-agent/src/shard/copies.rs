@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{ReplicaEvent, TransferProgress, TransferRequest};
 use understudy_core::transfer::TransferId;
+use understudy_protocol::ids::AgentId;
 
 use super::Shard;
 use super::slot::Slot;
@@ -15,12 +16,32 @@ use crate::clock::read_host_time;
 use crate::mailbox::LoadedSnapshot;
 use crate::return_path::ReturnPath;
 use crate::spare_pool::HostedProcess;
-use crate::transfer::{self, SnapshotOrder, Source};
+use crate::transfer::{self, ContentRefusal, SnapshotOrder, Source};
 
 pub(super) struct TransferTask {
     id: TransferId,
     order: Option<oneshot::Sender<SnapshotOrder>>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// The hosts that have refused the content of a match that starts.
+#[derive(Default)]
+pub(super) struct ContentRefusals {
+    /// At most `MAX_REFUSAL_COUNT`.
+    agents: Vec<AgentId>,
+    pub latest_reason: Option<String>,
+}
+
+impl ContentRefusals {
+    const MAX_REFUSAL_COUNT: usize = 16;
+
+    /// Returns whether the start is in vain. A host is asked again only if there is no other.
+    fn record_refusal(&mut self, agent: AgentId, reason: String) -> bool {
+        self.latest_reason = Some(reason);
+        let is_final = self.agents.contains(&agent) || self.agents.len() == Self::MAX_REFUSAL_COUNT;
+        self.agents.extend((!is_final).then_some(agent));
+        is_final
+    }
 }
 
 impl Slot {
@@ -35,6 +56,7 @@ impl Slot {
         });
         let (order, order_receiver) = oneshot::channel();
         let (id, progress_path) = (request.transfer.id, return_path.clone());
+        let (refusals, refusal_path) = (self.content_refusals.clone(), return_path.clone());
         let task = return_path.spawn_operation(async move {
             let report_progress = async move |progress| {
                 progress_path.send_event(ReplicaEvent::Transfer(id, progress)).await
@@ -46,6 +68,12 @@ impl Slot {
                 Err(Err(error)) => {
                     let (name, target) = (&source.descriptor.name, request.target.name);
                     tracing::warn!(name, target, kind = ?request.transfer.kind, "transfer failed: {error:#}");
+                    if error.is::<ContentRefusal>() {
+                        let reason = format!("no other host accepted the backup; on {target}, {error:#}");
+                        if refusals.lock().record_refusal(request.target.agent, reason.clone()) {
+                            refusal_path.send_event(ReplicaEvent::StartRefused(reason)).await;
+                        }
+                    }
                     TransferProgress::Failed
                 }
             };

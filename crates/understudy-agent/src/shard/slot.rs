@@ -6,14 +6,14 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{
-    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent,
+    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, StartFailure,
 };
 use understudy_protocol::ids::{AgentId, Epoch};
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::{GuestTime, HostTime};
 use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel, StepMode};
 
-use super::copies::TransferTask;
+use super::copies::{ContentRefusals, TransferTask};
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use super::tick_groups::{GroupMembership, TickGroups};
@@ -77,6 +77,7 @@ pub(super) struct Slot {
     watched_hosts: Vec<(AgentId, WatchGuard)>,
     pub(super) files: Option<Arc<MatchFiles>>,
     pub(super) transfer: Option<TransferTask>,
+    pub(super) content_refusals: Arc<parking_lot::Mutex<ContentRefusals>>,
     pub(super) export: Option<AbortOnDropHandle<()>>,
     pub(super) status_publisher: Option<StatusPublisher>,
     pub(super) scheduling: Scheduling,
@@ -114,6 +115,7 @@ impl Slot {
             watched_hosts: Vec::new(),
             files: None,
             transfer: None,
+            content_refusals: Arc::default(),
             export: None,
             status_publisher: None,
             scheduling: Scheduling::None,
@@ -390,6 +392,10 @@ impl Slot {
             matches!(completion, Completion::MatchOver) && self.replica.has_final_files();
         match completion {
             Completion::StartFailed(failure) => {
+                let failure = match (failure, self.content_refusals.lock().latest_reason.take()) {
+                    (StartFailure::NoBackupHost, Some(reason)) => StartFailure::HostFault(reason),
+                    (failure, _) => failure,
+                };
                 if let Some(reply) = self.start_reply.take() {
                     let _ = reply.sender.send(Err(failure));
                 }

@@ -53,7 +53,7 @@ pub(crate) enum Request {
     FetchRuntime(ContentHash),
     /// Frees the pages of a match. It has no reply.
     DropPages { match_id: MatchId, epoch: Epoch },
-    /// Asks the host to put these files in its cache if it has them. The reply has a flag for each.
+    /// Asks whether the host can send these files. The reply has a flag for each.
     FindContents(Vec<ContentReference>),
     /// Asks for an image. `images/exchange.rs` has the messages that follow.
     FetchImage(understudy_images::ImageKey),

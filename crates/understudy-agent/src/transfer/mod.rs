@@ -14,7 +14,10 @@ mod runtime;
 mod sender;
 mod source;
 
-pub(crate) use self::content::{fetch_content, fetch_from_any_host, run_tree_completion};
+pub(crate) use self::content::{
+    ContentRefusal, fetch_content, fetch_from_any_host, run_cache_eviction, run_cache_repair,
+    run_tree_completion,
+};
 pub(crate) use self::images::{run_image_eviction, start_pull};
 pub(crate) use self::receiver::accept_links;
 pub(crate) use self::sender::{SnapshotOrder, drop_pages, send_transfer};

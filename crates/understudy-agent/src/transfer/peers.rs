@@ -31,7 +31,7 @@ impl Peer {
         Self { identity, is_monitored: true, reply_timeout: HOLDER_SILENCE_TIMEOUT }
     }
 
-    /// Returns whether this peer holds each of `contents`. It then has them in its cache.
+    /// Returns whether this peer holds each of `contents`. It can then send them.
     pub async fn query_contents(
         &self,
         host: &Host,

@@ -193,6 +193,8 @@ pub enum ReplicaEvent {
     Transfer(TransferId, TransferProgress),
     /// The match process has died or has violated its protocol, for this reason.
     ProcessFailed(String),
+    /// The other hosts refuse the files of the match, for this reason. It fails a start that has no follower.
+    StartRefused(String),
     /// Calls `Replica::request_signal`.
     Signal(SignalCommand),
     /// Describes the copy in the arbiter of what `Replica::get_sdk_report` returns.

@@ -289,6 +289,7 @@ impl Replica {
                 self.handle_transfer_progress(now, id, progress)
             }
             ReplicaEvent::ProcessFailed(reason) => self.fail_process(reason),
+            ReplicaEvent::StartRefused(reason) => self.handle_start_refusal(reason),
             ReplicaEvent::Signal(command) => _ = self.request_signal(now, command),
             ReplicaEvent::SdkUpdate(update) => self.handle_sdk_update(update),
             ReplicaEvent::SetDeparture(departure) => self.set_departure(now, departure),

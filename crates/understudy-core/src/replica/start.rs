@@ -49,6 +49,13 @@ impl Replica {
         }
     }
 
+    pub(super) fn handle_start_refusal(&mut self, reason: String) {
+        let is_alone = self.get_role() == Role::Primary && self.list_peers().next().is_none();
+        if self.is_starting() && is_alone && !self.has_pending_claim() {
+            self.fail_start(StartFailure::HostFault(reason));
+        }
+    }
+
     fn find_start_failure<E>(&self, context: &mut AdvanceContext<'_, E>) -> Option<StartFailure> {
         let metadata = &self.execution.metadata;
         let get_console_tail =

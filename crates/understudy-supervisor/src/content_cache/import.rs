@@ -146,7 +146,7 @@ fn protect_mapped_pages(file: &File, size: u64, progress: &Progress) -> bool {
     }
 }
 
-pub(super) fn copy_bytes(
+pub(crate) fn copy_bytes(
     mut source: impl Read,
     target: &mut impl Write,
     progress: &Progress,

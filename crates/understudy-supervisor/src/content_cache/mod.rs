@@ -2,6 +2,7 @@
 
 mod import;
 mod memory;
+mod space;
 mod stored;
 mod tree;
 
@@ -20,12 +21,14 @@ use understudy_protocol::files::store::ContentStore;
 use understudy_protocol::ids::ContentHash;
 
 pub(crate) use self::import::{
-    FileStatus, FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile,
+    FileStatus, FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile, copy_bytes,
 };
 use self::import::{ImportKey, ImportSlot};
 pub use self::memory::ContentReader;
 pub(crate) use self::memory::{LoadedContent, SealedContent};
 use self::memory::{Loader, MemoryBudget, UnsealedContent};
+pub use self::space::CacheLease;
+use self::space::SpaceState;
 pub use self::tree::TreePart;
 use crate::Progress;
 
@@ -61,14 +64,17 @@ impl Entries {
         self.by_hash.get(hash).is_some_and(|entry| !entry.is_damaged)
     }
 
-    /// Removes and returns an entry that was last used `age` ago, and is neither `in_use` nor a part of a tree.
+    /// Removes and returns an entry that was last used `age` ago and before `lease_start`, and is neither `in_use`
+    /// nor a part of a tree.
     fn take_unused(
         &mut self,
         in_use: &HashSet<ContentHash>,
         age: Duration,
+        lease_start: Option<Instant>,
     ) -> Option<(ContentHash, Entry)> {
         let is_removable = |hash: &ContentHash, entry: &mut Entry| {
             entry.last_used.elapsed() >= age
+                && lease_start.is_none_or(|start| entry.last_used < start)
                 && !in_use.contains(hash)
                 && !self.tree_parts.values().any(|parts| parts.contains(hash))
         };
@@ -99,6 +105,7 @@ pub struct ContentCache {
     /// Held while a name in the directory and its item in `entries` change.
     directory_lock: Mutex<()>,
     imports: Mutex<HashMap<ImportKey, Arc<ImportSlot>>>,
+    space: SpaceState,
     /// The images of the host.
     store: OnceLock<Arc<dyn ContentStore>>,
 }
@@ -123,6 +130,7 @@ impl ContentCache {
             entries: Mutex::default(),
             directory_lock: Mutex::default(),
             imports: Mutex::default(),
+            space: SpaceState::default(),
             store: OnceLock::new(),
         })
     }
@@ -139,19 +147,6 @@ impl ContentCache {
             entry.last_used = Instant::now();
             !entry.is_damaged
         })
-    }
-
-    /// Fails unless the disk has room for `required_bytes`, so that a copy does not fill it in vain.
-    pub fn check_free_space(&self, required_bytes: u64) -> io::Result<()> {
-        let status = rustix::fs::statvfs(&self.directory)?;
-        let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
-        if required_bytes > free_bytes {
-            let directory = self.directory.display();
-            let message =
-                format!("{required_bytes} bytes are needed, and {directory} has {free_bytes} free");
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
-        }
-        Ok(())
     }
 
     /// Starts to insert content that arrives from elsewhere.
@@ -174,19 +169,23 @@ impl ContentCache {
             return Ok(());
         }
         let mut writer = self.begin_insert(reference)?;
-        import::copy_bytes(bytes, &mut writer, progress)?;
+        copy_bytes(bytes, &mut writer, progress)?;
         writer.finish_insert()
     }
 
     /// Removes the entries that were last used more than `age` ago, unless they are in `in_use` or are
-    /// parts of a tree that stays. The call counts as a use of `in_use`.
+    /// parts of a tree that stays, or a lease covers them. The call counts as a use of `in_use`.
     pub fn remove_unused(&self, in_use: &HashSet<ContentHash>, age: Duration) -> io::Result<()> {
         in_use.iter().for_each(|hash| _ = self.contains_hash(hash));
         let idle_memory = self.lock_entries().take_idle_memory(in_use);
         drop(idle_memory);
         loop {
             let directory_guard = self.lock_directory();
-            let Some((hash, _entry)) = self.lock_entries().take_unused(in_use, age) else { break };
+            let lease_start = self.space.find_lease_start();
+            let Some((hash, _entry)) = self.lock_entries().take_unused(in_use, age, lease_start)
+            else {
+                break;
+            };
             // An open descriptor defers the slow release of the blocks until the lock is released.
             let _file = File::open(self.get_entry_path(&hash));
             let result = fs::remove_file(self.get_entry_path(&hash));

@@ -30,6 +30,14 @@ impl ContentCache {
         self.contains_hash(&reference.hash) && (!reference.is_tree() || has_all_parts())
     }
 
+    /// Returns whether `reference`, or a part of that tree, has failed a verification. It does no I/O.
+    pub fn has_damaged_entry(&self, reference: &ContentReference) -> bool {
+        let entries = self.lock_entries();
+        let parts = entries.tree_parts.get(&reference.hash).into_iter().flatten();
+        (parts.chain([&reference.hash]))
+            .any(|hash| entries.by_hash.get(hash).is_some_and(|entry| entry.is_damaged))
+    }
+
     /// Returns the parts of `tree`, whose index is in the cache.
     pub fn list_tree_parts(&self, tree: &ContentReference) -> io::Result<Vec<TreePart>> {
         let bytes = self.read_entry(&tree.hash)?;

@@ -84,11 +84,17 @@ impl TreeScan {
             && run_in_pool(thread_count, is_root_current).unwrap_or(false)
     }
 
-    /// Returns this scan without the trust in the hash of `content`, or `None` if it does not list that.
-    pub fn distrust_file(&self, content: &ContentReference) -> Option<Self> {
+    /// Returns the index of the entry at the path of `content`, if that has its hash.
+    pub fn find_file(&self, content: &ContentReference) -> Option<u32> {
         let index = self.tree.get_index().find_entry_index(&content.path)?;
         let hash = super::get_hash(&self.tree.get_index().get_entry(index)?);
-        (hash == Some(content.hash) && self.get_inode(index) != UNTRUSTED_INODE).then(|| {
+        (hash == Some(content.hash)).then_some(index)
+    }
+
+    /// Returns this scan without the trust in the hash of `content`, or `None` if it does not list that.
+    pub fn distrust_file(&self, content: &ContentReference) -> Option<Self> {
+        let index = self.find_file(content)?;
+        (self.get_inode(index) != UNTRUSTED_INODE).then(|| {
             let mut scan = self.clone();
             scan.details.inodes[index as usize] = UNTRUSTED_INODE;
             scan

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use rustix::process::Signal;
 use understudy_testing::{expect_success, wait_until};
 
+use crate::content_cache::find_cache_entry;
 use crate::results::kill_hosts;
 use crate::support::{TIMEOUT, TestCluster};
 
@@ -52,4 +53,34 @@ fn new_replicas_read_the_right_content_after_damage_on_every_host() {
         assert_eq!(cluster.run_command("match logs two").trim(), RULES);
         assert_eq!(cluster.get_match("two")["drift_count"], 0);
     }
+}
+
+/// Damages the cache of `damaged_host`, and adds a member. Returns whether that host has been asked for the content.
+fn add_member_after_damage(damaged_host: &str) -> bool {
+    let cluster =
+        TestCluster::start_cluster("--hosts 3 --failure-timeout 1s --memory-capacity 256MiB");
+    cluster.run_command("host cordon host-3");
+    // It exceeds the memory for content, and the original is deleted.
+    let content = vec![1; 33 << 20];
+    fs::create_dir(cluster.get_path("maps")).unwrap();
+    fs::write(cluster.get_path("maps/arena"), &content).unwrap();
+    let options = "--memory 64MiB --read maps --primary-host host-1 --backup-host host-2";
+    cluster.start_match("one", options);
+    fs::remove_file(cluster.get_path("maps/arena")).unwrap();
+    let path = find_cache_entry(&cluster, damaged_host, &content).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[0], 1 << 20).unwrap();
+
+    cluster.run_command("host uncordon host-3");
+    wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
+    assert!(find_cache_entry(&cluster, "host-3", &content).is_some());
+    let log_path = cluster.get_path(format!("cluster/hosts/{damaged_host}/agent.log"));
+    let is_source = fs::read_to_string(log_path).unwrap().contains("content cache is damaged");
+    let is_repaired = || find_cache_entry(&cluster, damaged_host, &content).is_some();
+    wait_until(|| !is_source || is_repaired(), TIMEOUT);
+    is_source
+}
+
+#[test]
+fn a_new_member_and_a_damaged_source_get_the_content_from_another_member() {
+    assert!(["host-2", "host-1"].into_iter().any(add_member_after_damage), "no source was damaged");
 }

@@ -9,6 +9,7 @@ mod arbiter_partition;
 mod classes;
 mod cluster;
 mod configuration;
+mod content_cache;
 mod copy_counts;
 mod damaged_cache;
 mod damaged_files;

@@ -41,10 +41,10 @@ fn a_spare_whose_process_hangs_is_replaced_before_a_failure() {
 }
 
 /// A system file. A host loads it when the match first opens it.
-const SYSTEM_FILE: &str = "/usr/local/share/assets/map";
+pub const SYSTEM_FILE: &str = "/usr/local/share/assets/map";
 
 /// Returns a cluster of three hosts that have [`SYSTEM_FILE`], and the path of the copy of the third.
-fn start_cluster_with_file(content: &[u8]) -> (TestCluster, PathBuf) {
+pub fn start_cluster_with_file(content: &[u8]) -> (TestCluster, PathBuf) {
     let run_script = |directory, script| {
         let mut command = Command::new("sh");
         expect_success(command.args(["-ec", script, EXECUTABLE]).current_dir(directory))
