@@ -229,6 +229,9 @@ impl Listener {
         if let Some(source_id) = source_id {
             connection.set_source_id(source_id);
         }
+        if let Some(agents) = self.forwarding.token.list_fallback_agents() {
+            connection.set_fallback_agents(agents);
+        }
         connection.enable_relay_mode();
         Ok((connection, permit))
     }

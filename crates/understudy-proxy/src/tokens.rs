@@ -1,5 +1,6 @@
 //! The tokens of one match, and the sessions that this proxy has with each.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::SystemTime;
@@ -7,6 +8,8 @@ use std::time::SystemTime;
 use understudy_client::{ConnectToken, Port};
 use understudy_protocol::player::MAX_SESSION_COUNT;
 use understudy_protocol::time::WallTime;
+
+use crate::relay::AgentSet;
 
 /// Counts one session against the limit of its player id until it is dropped.
 #[derive(Debug, Clone, Default)]
@@ -86,13 +89,17 @@ struct Entry {
 
 /// The tokens with which new sessions join one match. Clones share them, so they can be renewed at any time.
 #[derive(Debug, Clone)]
-pub struct SharedToken(Arc<Mutex<Vec<Entry>>>);
+pub struct SharedToken {
+    entries: Arc<Mutex<Vec<Entry>>>,
+    /// The hosts of the cluster, if this is the route of a relay.
+    fleet: Option<AgentSet>,
+}
 
 impl SharedToken {
     /// Wraps `token`.
     pub fn new(token: ConnectToken) -> Self {
         let entry = Entry { token: Arc::new(token), permit: Arc::default(), client_limit: None };
-        Self(Arc::new(Mutex::new(vec![entry])))
+        Self { entries: Arc::new(Mutex::new(vec![entry])), fleet: None }
     }
 
     /// Wraps `token` for at most `client_limit` sessions. Later tokens of its player id keep that limit.
@@ -100,6 +107,15 @@ impl SharedToken {
         let shared_token = Self::new(token);
         shared_token.lock_entries()[0].client_limit = Some(client_limit);
         shared_token
+    }
+
+    pub(crate) fn with_fleet(self, fleet: AgentSet) -> Self {
+        Self { fleet: Some(fleet), ..self }
+    }
+
+    /// Returns the hosts that a join searches if the agents of its token cannot route it.
+    pub(crate) fn list_fallback_agents(&self) -> Option<Arc<[SocketAddr]>> {
+        self.fleet.as_ref().map(AgentSet::list_addresses)
     }
 
     /// Returns the number of sessions of the latest token's player id.
@@ -113,7 +129,7 @@ impl SharedToken {
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Vec<Entry>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Adds `token`, which new sessions prefer. The tokens of another match with the same name are removed.

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_protocol::ids::Epoch;
@@ -65,6 +66,13 @@ const SPARE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// The oldest learned address is forgotten beyond this many. Those of the token are kept.
 const MAX_LEARNED_AGENT_COUNT: usize = 8;
 
+/// The silence after which a join that has no route is also sent to the fallback agents.
+const SEARCH_SILENCE: Duration = Duration::from_millis(400);
+
+/// A search covers them in this many rounds, unless that needs more than `MAX_SEARCH_FANOUT` joins in each.
+const SEARCH_ROUND_COUNT: usize = 8;
+const MAX_SEARCH_FANOUT: usize = 64;
+
 /// A packet that carries no input.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Request {
@@ -94,6 +102,10 @@ pub(super) struct Discovery {
     agents: Vec<SocketAddr>,
     token_agent_count: usize,
     next_agent_index: usize,
+    /// All hosts of the cluster if a relay knows them, and the index of the next one to try.
+    pub(super) fallback_agents: Option<(Arc<[SocketAddr]>, usize)>,
+    /// Whether an agent has answered that the arbiter is unavailable, so that no reply may correct the route.
+    pub(super) has_seen_arbiter_outage: bool,
     /// Filled only when it is empty, so it holds the requests of one round at most.
     requests: VecDeque<(Request, SocketAddr)>,
     /// The arrival of the latest packet from a primary, or the start of the connection.
@@ -122,6 +134,8 @@ impl Discovery {
             agents: agents.to_vec(),
             token_agent_count: agents.len(),
             next_agent_index: 0,
+            fallback_agents: None,
+            has_seen_arbiter_outage: false,
             requests: VecDeque::new(),
             last_received_at: now,
             unacknowledged: None,
@@ -299,6 +313,17 @@ impl Discovery {
             self.requests.extend(successors.map(|address| (request, address)));
         }
         self.retry_count += 1;
+        // Without the arbiter, only the hosts of a match know it, and the token may list none of them.
+        if let Some((agents, index)) = &mut self.fallback_agents
+            && !is_connected
+            && silence >= SEARCH_SILENCE
+            && (self.primary.is_none() || self.has_seen_arbiter_outage)
+        {
+            for _ in 0..agents.len().div_ceil(SEARCH_ROUND_COUNT).min(MAX_SEARCH_FANOUT) {
+                *index = (*index + 1) % agents.len();
+                self.requests.push_back((Request::Join, agents[*index]));
+            }
+        }
 
         if is_connected && self.next_query_at <= now {
             self.next_query_at = now + QUERY_SILENCE;
@@ -412,6 +437,27 @@ mod tests {
                 expected_ping_counts.contains(&ping_count),
                 "{answering_agents:?}: {ping_count}"
             );
+        }
+    }
+
+    #[test]
+    fn a_join_without_a_route_reaches_every_fallback_agent_within_two_seconds() {
+        let agents: Arc<[_]> =
+            (1..=400).map(|port| SocketAddr::from(([10, 0, 0, 1], port))).collect();
+        let stale_route =
+            Route { epoch: Epoch(1), primary: agents[0], backup: agents[1], spare: None };
+        for (route, has_outage, expected_count) in
+            [(None, false, 400), (Some(stale_route), true, 400), (Some(stale_route), false, 2)]
+        {
+            let mut discovery = Discovery::new(HostTime(0), &agents[..1], route);
+            discovery.fallback_agents = Some((agents.clone(), 123));
+            discovery.has_seen_arbiter_outage = has_outage;
+            let mut addresses = std::collections::BTreeSet::new();
+            for now in (0..10).map(|round| HostTime(0) + round * RETRY_INTERVAL) {
+                let requests = std::iter::from_fn(|| discovery.poll_request(now, false));
+                addresses.extend(requests.filter(|it| it.0 == Request::Join).map(|it| it.1));
+            }
+            assert_eq!(addresses.len(), expected_count, "{route:?}, {has_outage}");
         }
     }
 

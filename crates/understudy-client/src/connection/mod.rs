@@ -186,10 +186,6 @@ impl Connection {
             Frame::End => {
                 self.is_input_finished = true;
                 self.announce_half_close();
-                // The client of a relay may have closed, and then cannot learn that its upload is lost.
-                if self.has_relayed_upload() {
-                    self.join_deadline = self.join_deadline.max(self.latest_join_deadline);
-                }
             }
             Frame::Message(payload) if !self.has_send_capacity(payload.len()) => {
                 return Err(SendError::BufferFull);

@@ -51,14 +51,13 @@ impl Connection {
     fn handle_locate_answer(&mut self, source: SocketAddr, answer: LocateAnswer) {
         let reason = match answer {
             LocateAnswer::Route(route) => {
-                // The match exists, so it is frozen or the path is overloaded.
-                if self.has_relayed_upload() {
-                    self.restart_join_timeout();
-                }
                 self.offer_route(self.now, route);
                 return self.discovery.record_locate_reply(self.now, source);
             }
-            LocateAnswer::ArbiterUnavailable => return self.restart_join_timeout(),
+            LocateAnswer::ArbiterUnavailable => {
+                self.discovery.has_seen_arbiter_outage = true;
+                return self.restart_join_timeout();
+            }
             // Only a close packet follows the last update of a session.
             LocateAnswer::Ended(status) if self.is_connected => {
                 return self.end_session(DisconnectReason::MatchEndedIncomplete(status));

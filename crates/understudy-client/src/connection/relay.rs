@@ -1,6 +1,7 @@
 //! What a connection does for a relay: a program that has many sessions on one socket.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_protocol::player::source::SourceId;
@@ -36,9 +37,23 @@ impl Connection {
         self.relay.get_or_insert_default();
     }
 
-    /// Returns whether this is a TCP session of a relay whose client has sent bytes.
-    pub(super) fn has_relayed_upload(&self) -> bool {
-        self.relay.is_some() && self.port.transport == Transport::Tcp && self.input_count > 0
+    /// Lets a join that the agents of the token cannot route search `agents`, which are all hosts of the cluster.
+    pub fn set_fallback_agents(&mut self, agents: Arc<[SocketAddr]>) {
+        // The sessions of one match start at different hosts, and share the route that one finds.
+        let [low_byte, high_byte, ..] = self.identity.salt;
+        let index = u16::from_le_bytes([low_byte, high_byte]).into();
+        self.discovery.fallback_agents = Some((agents, index));
+    }
+
+    /// Returns when the join times out. The TCP upload of a relay waits as long as a joined session if its match has
+    /// a route, and so is frozen or behind an overloaded path, or if its client may have closed and cannot learn of a loss.
+    pub(super) fn get_join_deadline(&self) -> HostTime {
+        let has_upload =
+            self.relay.is_some() && self.port.transport == Transport::Tcp && self.input_count > 0;
+        match has_upload && (self.discovery.route.is_some() || self.is_input_finished) {
+            true => self.join_deadline.max(self.latest_join_deadline),
+            false => self.join_deadline,
+        }
     }
 
     /// Makes a UDP session replace the one of its player id that has `source_id`, and take its address in the match.

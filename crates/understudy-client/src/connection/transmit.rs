@@ -31,7 +31,7 @@ impl Connection {
         buffer: &mut PacketBuffer,
     ) -> Option<(SocketAddr, usize)> {
         self.now = now;
-        if !self.is_connected && self.join_deadline <= now {
+        if !self.is_connected && self.get_join_deadline() <= now {
             self.end_session(DisconnectReason::JoinTimeout);
         } else if self.is_connected && self.discovery.get_silence(now) >= self.silence_timeout {
             self.end_session(DisconnectReason::SilenceTimeout);
@@ -65,7 +65,7 @@ impl Connection {
             return None;
         }
         let deadlines = [
-            (!self.is_connected).then_some(self.join_deadline),
+            (!self.is_connected).then_some(self.get_join_deadline()),
             self.updates.get_acknowledgement_deadline(),
             self.inputs.get_retransmission_deadline(),
             self.retransmission_deadline.or(self.closing.map(|closing| match closing {

@@ -78,7 +78,8 @@ impl<'a> RouteFollower<'a> {
                     route.token.replace_token(token);
                 }
                 (Some(token), _) => {
-                    let token = SharedToken::with_client_limit(token, client_limit as usize);
+                    let token = SharedToken::with_client_limit(token, client_limit as usize)
+                        .with_fleet(self.proxy.agents.clone());
                     let route = Route {
                         token,
                         public_port,
