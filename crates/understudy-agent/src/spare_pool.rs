@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use understudy_core::replica::TransferKind;
 use understudy_core::transfer::{IncomingTransfer, ProcessPool};
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{MatchProcess, SnapshotPort};
 
 use crate::clock::read_host_time;
+use crate::disk::{FILE_TIMEOUT, run_file_operation};
 use crate::load::{Reservation, Usage};
 use crate::process_watch::{PROCESS_POLL_INTERVAL, ProcessWatch};
 
@@ -190,6 +191,17 @@ impl SpareWriter {
             pooled.hosted.process.steps.grant_contents(&contents);
             pooled.contents = contents;
         });
+    }
+
+    /// Verifies these cache entries for the process, which would otherwise wait for that in a step.
+    pub async fn preload_entries(&self, entries: Vec<ContentHash>) -> anyhow::Result<()> {
+        let preload =
+            self.access.visit_process(|it| it.hosted.process.steps.prepare_preload(entries))?;
+        run_file_operation(FILE_TIMEOUT, move |progress| {
+            preload(progress);
+            anyhow::Ok(())
+        })
+        .await
     }
 
     /// Sets the OOM score of the process, which must have answered a call, since it sets a score at its start.

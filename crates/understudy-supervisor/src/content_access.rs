@@ -1,6 +1,6 @@
 //! The cached content that one match process may open.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -11,6 +11,9 @@ use understudy_protocol::ids::ContentHash;
 
 use crate::content_cache::{LoadedContent, SealedContent};
 use crate::{ContentCache, Progress};
+
+/// The verification of an entry of this size takes about 10 ms, which is a noticeable part of a tick.
+const LARGE_ENTRY_BYTES: u64 = 16 << 20;
 
 /// Which entries of a cache its processes may open.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,6 +36,10 @@ struct Grants {
     importer: Option<ContentImporter>,
     /// The entries that the process has opened. They stay in memory, and count there, while it may map them.
     opened: HashMap<ContentHash, Arc<SealedContent>>,
+    /// The large entries that the process has opened, or that were loaded for it.
+    large_entries: HashSet<ContentHash>,
+    /// The entries that were loaded ahead of the first request of the process.
+    preloaded: HashMap<ContentHash, LoadedContent>,
 }
 
 /// The view that one process has of a cache.
@@ -62,6 +69,23 @@ impl ContentAccess {
         }
     }
 
+    pub fn list_large_entries(&self) -> Vec<ContentHash> {
+        self.lock_grants().large_entries.iter().copied().collect()
+    }
+
+    /// Verifies the granted ones of `entries` now, so that the process waits for none of them. One that
+    /// fails is tried again at its request.
+    pub fn preload_entries(&self, entries: &[ContentHash], progress: &Progress) {
+        for entry in entries.iter().flat_map(|hash| self.find_entry(hash)) {
+            let is_loaded = self.lock_grants().large_entries.contains(&entry);
+            if !is_loaded && let Ok(content) = self.cache.load_entry(&entry, progress) {
+                let mut grants = self.lock_grants();
+                grants.large_entries.insert(entry);
+                grants.preloaded.insert(entry, content);
+            }
+        }
+    }
+
     pub fn is_opening_content(&self) -> bool {
         Arc::strong_count(&self.open_calls) > 1
     }
@@ -74,7 +98,10 @@ impl ContentAccess {
     pub fn try_open_content(&self, hash: &ContentHash) -> Option<io::Result<StoredContent>> {
         match self.find_entry(hash) {
             Ok(entry) => {
-                let content = LoadedContent::Sealed(self.cache.find_sealed_content(&entry)?);
+                let preloaded = self.lock_grants().preloaded.remove(&entry);
+                let content = preloaded.or_else(|| {
+                    self.cache.find_sealed_content(&entry).map(LoadedContent::Sealed)
+                })?;
                 Some(self.share_content(hash, entry, content))
             }
             Err(error) => Some(Err(error)),
@@ -111,6 +138,9 @@ impl ContentAccess {
             }
             LoadedContent::OnDisk(file) => file,
         };
+        if self.cache.find_size(&entry).is_some_and(|size| size >= LARGE_ENTRY_BYTES) {
+            self.lock_grants().large_entries.insert(entry);
+        }
         Ok(if *hash == entry { StoredContent::File(file) } else { StoredContent::Pack(file) })
     }
 

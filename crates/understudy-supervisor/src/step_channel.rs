@@ -9,10 +9,12 @@ use rustix::process::{WaitId, WaitIdOptions};
 use understudy_channel::StepMode;
 use understudy_channel::agent::{ChannelError, StepEnd};
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::ContentHash;
 use understudy_protocol::log::Record;
 use understudy_protocol::time::GuestTime;
 
 use crate::ProcessError;
+use crate::Progress;
 use crate::content_access::{ContentAccess, ContentImporter};
 use crate::scheduling::read_cpu_time;
 use crate::services::{ChildHandle, Services};
@@ -63,6 +65,17 @@ impl StepChannel {
     /// Lets the process open `contents`. It must precede the load of a snapshot that refers to them.
     pub fn grant_contents(&self, contents: &[ContentReference]) {
         self.content_access.grant_contents(contents);
+    }
+
+    /// Returns the cache entries that the process has opened, and whose verification would delay a step.
+    pub fn list_large_entries(&self) -> Vec<ContentHash> {
+        self.content_access.list_large_entries()
+    }
+
+    /// Returns an operation that verifies `entries`, which a restored process would open within a step. It blocks.
+    pub fn prepare_preload(&self, entries: Vec<ContentHash>) -> impl FnOnce(&Progress) + use<> {
+        let access = self.content_access.clone();
+        move |progress| access.preload_entries(&entries, progress)
     }
 
     /// Returns whether the process waits for the agent to read, verify or import cached content.

@@ -52,6 +52,11 @@ impl Slot {
             host: return_path.host.clone(),
             descriptor: self.replica.get_descriptor().clone(),
             snapshots,
+            large_entries: self
+                .hosted
+                .iter()
+                .flat_map(|it| it.process.steps.list_large_entries())
+                .collect(),
             memory_limit_bytes: self.replica.get_program().memory_limit_bytes,
         });
         let (order, order_receiver) = oneshot::channel();

@@ -32,10 +32,12 @@ pub(crate) use self::maintenance::{run_cache_eviction, run_cache_repair};
 use self::source::ContentSource;
 use super::messages::{ContentOffer, Reply};
 use super::peers::Peer;
+use super::source::Source;
 use crate::clock::read_wall_time;
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
 use crate::eviction::require_second_spare_space;
 use crate::host::Host;
+use crate::spare_pool::SpareWriter;
 
 const FRAME_BYTES: usize = 256 << 10;
 
@@ -43,8 +45,9 @@ const FRAME_BYTES: usize = 256 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
 
 impl ContentOffer {
-    pub fn new(host: &Host, contents: Arc<Vec<ContentReference>>) -> Self {
-        Self { source: host.identity.clone(), contents }
+    pub fn new(source: &Source, contents: Arc<Vec<ContentReference>>) -> Self {
+        let large_entries = source.large_entries.clone();
+        Self { source: source.host.identity.clone(), contents, large_entries }
     }
 }
 
@@ -86,7 +89,7 @@ pub(super) async fn accept_contents(
     offer: ContentOffer,
     kind: TransferKind,
     match_created_at: WallTime,
-    record_progress: impl Fn(),
+    spare: &SpareWriter,
 ) -> anyhow::Result<()> {
     let (is_urgent, _lease) = (kind == TransferKind::Foreground, host.content_cache.create_lease());
     let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
@@ -97,7 +100,8 @@ pub(super) async fn accept_contents(
     };
     let mut acquisition = pin!(async {
         // Players wait for a repair, and a spare that holds pages runs nothing. A process verifies what it opens.
-        if !is_urgent && kind != TransferKind::Staging {
+        let preloads_content = !is_urgent && kind != TransferKind::Staging;
+        if preloads_content {
             source.preload_contents(offer.contents.clone()).await?;
         }
         for content in offer.contents.iter() {
@@ -115,6 +119,9 @@ pub(super) async fn accept_contents(
                 complete_tree(host, content, Some(leader), check_space).await?;
             }
         }
+        if preloads_content && !offer.large_entries.is_empty() {
+            spare.preload_entries(offer.large_entries).await?;
+        }
         anyhow::Ok(())
     });
     loop {
@@ -122,7 +129,7 @@ pub(super) async fn accept_contents(
             result?;
             return Ok(link.send_message(&Reply::Ok(OfferStatus::Complete)).await?);
         }
-        record_progress();
+        spare.record_progress();
         link.send_message(&Reply::Ok(OfferStatus::Acquiring)).await?;
     }
 }

@@ -26,6 +26,8 @@ pub(super) fn get_traffic_class(kind: TransferKind) -> TrafficClass {
 pub(super) struct ContentOffer {
     pub source: HostIdentity,
     pub contents: Arc<Vec<ContentReference>>,
+    /// The large cache entries that the process of the source has opened.
+    pub large_entries: Vec<ContentHash>,
 }
 
 /// The runtime that the target of a transfer must start, and a host that has it.

@@ -244,7 +244,7 @@ impl Receiver {
                         offer,
                         kind,
                         self.descriptor.created_at,
-                        || spare.record_progress(),
+                        &spare,
                     )
                     .await;
                     if result.as_ref().is_err_and(|error| error.is::<Refusal>()) {

@@ -214,7 +214,7 @@ impl Transfer {
         &mut self,
         request: &TransferRequest,
     ) -> anyhow::Result<Result<(), Refusal>> {
-        let Source { host, descriptor, snapshots, memory_limit_bytes } = &*self.source;
+        let Source { host, descriptor, snapshots, memory_limit_bytes, .. } = &*self.source;
         self.link
             .send_message(&Request::Transfer {
                 transfer: request.transfer,
@@ -254,7 +254,7 @@ impl Transfer {
 
     async fn query_inventory(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
         self.content_count = prerequisites.contents.len();
-        let offer = ContentOffer::new(&self.source.host, prerequisites.contents.clone());
+        let offer = ContentOffer::new(&self.source, prerequisites.contents.clone());
         Ok(self.link.send_message(&Item::QueryInventory(offer)).await?)
     }
 

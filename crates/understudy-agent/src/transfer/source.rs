@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use understudy_protocol::ids::ContentHash;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::SnapshotPort;
 
@@ -13,4 +14,6 @@ pub(crate) struct Source {
     pub descriptor: MatchDescriptor,
     pub snapshots: SnapshotPort,
     pub memory_limit_bytes: u64,
+    /// The large cache entries that its process has opened.
+    pub large_entries: Vec<ContentHash>,
 }

@@ -132,3 +132,21 @@ fn a_damaged_entry_is_not_sent_whole_and_counts_as_absent_afterwards() {
     assert!(fixture.cache.read_entry(&reference.hash).is_err());
     assert!(!fixture.cache.contains_content(&reference));
 }
+
+#[test]
+fn a_restored_process_waits_for_no_large_entry_that_its_source_has_opened() {
+    let fixture = Fixture::new(SMALL_HOST_BYTES);
+    let bytes = vec![1; LARGE_ENTRY_BYTES as usize];
+    let hash = ContentHash(blake3::hash(&bytes).into());
+    let reference = ContentReference { hash, size: LARGE_ENTRY_BYTES, path: Vec::new() };
+    fixture.cache.insert_bytes(&reference, &bytes, &Progress::default()).unwrap();
+    let entries = fixture.open_in_process(&reference).unwrap().1.list_large_entries();
+    let access = ContentAccess::new(fixture.cache.clone(), ContentPolicy::Isolated);
+    access.preload_entries(&entries, &Progress::default());
+    assert_eq!(access.list_large_entries(), [], "the entry is not granted");
+    access.grant_contents(&[reference]);
+    assert!(access.try_open_content(&hash).is_none());
+    access.preload_entries(&entries, &Progress::default());
+    assert!(access.try_open_content(&hash).is_some_and(|result| result.is_ok()));
+    assert_eq!(access.list_large_entries(), [hash]);
+}

@@ -149,6 +149,10 @@ impl ContentCache {
         })
     }
 
+    pub(crate) fn find_size(&self, hash: &ContentHash) -> Option<u64> {
+        self.lock_entries().by_hash.get(hash).map(|entry| entry.size)
+    }
+
     /// Starts to insert content that arrives from elsewhere.
     pub fn begin_insert(
         self: &Arc<Self>,

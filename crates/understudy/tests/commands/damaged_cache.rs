@@ -58,8 +58,7 @@ fn new_replicas_read_the_right_content_after_damage_on_every_host() {
 /// Damages the cache of `damaged_host`, and adds a member. Returns whether that host has been asked for the content.
 fn add_member_after_damage(damaged_host: &str) -> bool {
     let cluster =
-        TestCluster::start_cluster("--hosts 3 --failure-timeout 1s --memory-capacity 256MiB");
-    cluster.run_command("host cordon host-3");
+        TestCluster::start_cluster("--hosts 2 --failure-timeout 1s --memory-capacity 256MiB");
     // It exceeds the memory for content, and the original is deleted.
     let content = vec![1; 33 << 20];
     fs::create_dir(cluster.get_path("maps")).unwrap();
@@ -70,7 +69,7 @@ fn add_member_after_damage(damaged_host: &str) -> bool {
     let path = find_cache_entry(&cluster, damaged_host, &content).unwrap();
     fs::File::options().write(true).open(path).unwrap().write_all_at(&[0], 1 << 20).unwrap();
 
-    cluster.run_command("host uncordon host-3");
+    cluster.run_command("cluster up --state-dir cluster --hosts 3");
     wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
     assert!(find_cache_entry(&cluster, "host-3", &content).is_some());
     let log_path = cluster.get_path(format!("cluster/hosts/{damaged_host}/agent.log"));
@@ -82,5 +81,5 @@ fn add_member_after_damage(damaged_host: &str) -> bool {
 
 #[test]
 fn a_new_member_and_a_damaged_source_get_the_content_from_another_member() {
-    assert!(["host-2", "host-1"].into_iter().any(add_member_after_damage), "no source was damaged");
+    assert!(["host-1", "host-2"].into_iter().any(add_member_after_damage), "no source was damaged");
 }
