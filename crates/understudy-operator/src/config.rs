@@ -314,10 +314,16 @@ pub(crate) fn get_advertised_address(
     }
 }
 
-/// Returns whether a shell or systemd would expand `path`. Taken literally, it would hide or show nothing.
-fn has_shell_syntax(path: &Path) -> bool {
-    let text = path.to_string_lossy();
-    text.starts_with(['~', '%']) || text.contains(['$', '*', '?', '[', '{'])
+/// Returns whether a shell or systemd would expand a component of `path` that does not exist. Taken literally,
+/// as `absolute_path`, it would hide or show nothing.
+fn has_shell_syntax(path: &Path, absolute_path: &Path) -> bool {
+    let missing_paths = absolute_path.ancestors().take_while(|it| it.symlink_metadata().is_err());
+    let mut names = missing_paths.filter_map(Path::file_name);
+    names.any(|name| {
+        let text = name.to_string_lossy();
+        text.contains(['$', '*', '?', '[', '{'])
+            || text.starts_with(['~', '%']) && path.starts_with(name)
+    })
 }
 
 /// Makes `paths`, which are relative to the directory of the file `config_path`, absolute.
@@ -334,7 +340,7 @@ pub(crate) fn resolve_paths(
             return Err(SetupError::reject_file(config_path, reason));
         }
         let absolute_path = directory.join(&*path);
-        if has_shell_syntax(path) && absolute_path.symlink_metadata().is_err() {
+        if has_shell_syntax(path, &absolute_path) {
             let reason = format!(
                 "the path {path:?} does not exist, and `~`, variables and wildcards are not expanded; \
                  expected a literal path"
@@ -398,8 +404,10 @@ mod tests {
             }
             load_setting(key, "/srv/absent~").unwrap();
         }
-        std::fs::create_dir(directory.path().join("~")).unwrap();
-        let config = load_setting("hidden_paths", "~").unwrap();
-        assert_eq!(config.hidden_paths, [directory.path().join("~")]);
+        for name in ["~", "arena [test]"] {
+            std::fs::create_dir(directory.path().join(name)).unwrap();
+            let config = load_setting("hidden_paths", &format!("{name}/absent")).unwrap();
+            assert_eq!(config.hidden_paths, [directory.path().join(name).join("absent")]);
+        }
     }
 }

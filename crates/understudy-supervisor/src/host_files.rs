@@ -68,9 +68,15 @@ impl HostFiles {
         for path in visibility.list_declared_system_directories() {
             let is_beside = |addition: &&PathBuf| !addition.starts_with(path);
             let extended = additions.iter().filter(is_beside).chain([path]).cloned().collect();
-            match check_system_additions(&extended, &visibility, progress) {
-                Ok(()) => additions = extended,
-                Err(_) => tracing::warn!(
+            // The match can do without the copy, so that must reach no limit at which a start fails.
+            let is_copyable =
+                check_system_additions(&extended, &visibility, progress).is_ok_and(|size| {
+                    size.index_bytes <= MAX_RECORDED_INDEX_BYTES / 2
+                        && cache.check_space_beyond_reserve(size.byte_count).is_ok()
+                });
+            match is_copyable {
+                true => additions = extended,
+                false => tracing::warn!(
                     ?path,
                     "a declared system directory is too large to copy, and stays in the system tree"
                 ),
@@ -200,12 +206,20 @@ impl HostFiles {
     }
 }
 
-/// Fails as soon as the visible files below `additions` exceed a limit, before any of them is copied.
+struct AdditionSize {
+    byte_count: u64,
+    /// An estimate of the length of their indexes.
+    index_bytes: usize,
+}
+
+/// Measures the visible files below `additions`, and fails as soon as they exceed a limit.
 fn check_system_additions(
     additions: &BTreeSet<PathBuf>,
     visibility: &Visibility,
     progress: &Progress,
-) -> io::Result<()> {
+) -> io::Result<AdditionSize> {
+    const ENTRY_OVERHEAD_BYTES: usize = 80;
+    let mut index_bytes = 0;
     let (mut paths, mut entry_count, mut byte_count) = (Vec::from_iter(additions.clone()), 0, 0);
     while let Some(path) = paths.pop() {
         progress.record_advance();
@@ -216,6 +230,7 @@ fn check_system_additions(
             paths.extend(entries.map(|entry| entry.path()).take(MAX_TREE_ENTRY_COUNT));
         }
         (entry_count, byte_count) = (entry_count + 1, byte_count + metadata.len());
+        index_bytes += ENTRY_OVERHEAD_BYTES + path.file_name().unwrap_or_default().len();
         if entry_count + paths.len() > MAX_TREE_ENTRY_COUNT
             || byte_count > MAX_SYSTEM_ADDITION_BYTES
         {
@@ -229,7 +244,7 @@ fn check_system_additions(
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
     }
-    Ok(())
+    Ok(AdditionSize { byte_count, index_bytes })
 }
 
 /// Opens `path` with `O_PATH`, or fails with `ENOENT` if `access` does not cover it.

@@ -257,6 +257,13 @@ fn a_declared_system_directory_is_copied_unless_it_exceeds_the_limit() {
     assert!(is_copied());
     machine.write_file("usr/lib/huge", "").set_len((4 << 30) + 1).unwrap();
     assert!(!is_copied());
+
+    // These names would take over half of what a recording allows.
+    fs::remove_file(machine.get_path("usr/lib/huge")).unwrap();
+    for index in 0..20_000 {
+        File::create(machine.get_path(&format!("usr/lib/{index:0>250}"))).unwrap();
+    }
+    assert!(!is_copied());
 }
 
 #[test]

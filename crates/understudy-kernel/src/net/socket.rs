@@ -254,7 +254,7 @@ impl Kernel {
     pub(crate) fn expire_socket_timer(&mut self, id: FileId) {
         match self.get_socket(id) {
             Socket { kind: Kind::Datagram, .. } => self.refill_inbox(id),
-            Socket { pending_reset: Some(_), .. } => self.report_pending_reset(id),
+            Socket { pending_reset: Some(_), .. } => self.expire_reset_timer(id),
             _ => self.expire_connection_attempt(id),
         }
     }

@@ -284,7 +284,6 @@ impl Context<'_> {
                 }
                 Peer::Player(player) if has_pending_reset => {
                     context.kernel.network.count_sent_bytes(player, payload.len());
-                    context.kernel.schedule_reset_report(id, context.guest.get_time());
                 }
                 Peer::Player(player) => {
                     context.kernel.network.count_sent_bytes(player, payload.len());
@@ -297,6 +296,9 @@ impl Context<'_> {
             }
             Ok(())
         })?;
+        if has_pending_reset {
+            self.kernel.start_reset_timers(id, self.guest.get_time());
+        }
         sent_count += copied_count;
         if sent_count == total_length
             || copied_count < count

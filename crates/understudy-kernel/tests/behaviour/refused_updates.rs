@@ -54,7 +54,11 @@ fn a_stalled_upload_reports_the_reset_and_still_arrives_whole() {
         machine.apply_event(Event::UpdatesRefused { player: PLAYER, has_input_end });
         for index in 0..4 {
             advance_clock(&mut machine, STALL_TIMEOUT * 3 / 4);
-            assert_eq!(machine.poll_descriptor(connection), POLLIN, "the upload makes progress");
+            assert_eq!(
+                machine.poll_descriptor(connection),
+                POLLIN | POLLOUT,
+                "the upload makes progress"
+            );
             match index % 2 {
                 0 => machine.send_input(PLAYER, b"!"),
                 _ => assert_eq!(machine.read_bytes(connection, 1).unwrap().len(), 1),
@@ -69,7 +73,7 @@ fn a_stalled_upload_reports_the_reset_and_still_arrives_whole() {
 
         assert_eq!(machine.read_bytes(connection, 9).unwrap(), b"rst!!");
         assert_eq!(machine.read_bytes(connection, 9), Err(negate_errno(EAGAIN)));
-        assert_eq!(machine.write_bytes(connection, b"x"), negate_errno(EAGAIN));
+        assert_eq!(machine.write_bytes(connection, b"x"), 1);
         machine.send_input(PLAYER, b"rest");
         if has_input_end {
             machine.apply_event(Event::InputEnd { player: PLAYER });
@@ -79,6 +83,26 @@ fn a_stalled_upload_reports_the_reset_and_still_arrives_whole() {
         let expected = if has_input_end { Ok(Vec::new()) } else { Err(negate_errno(ECONNRESET)) };
         assert_eq!(machine.read_bytes(connection, 9), expected);
     }
+}
+
+#[test]
+fn no_writer_waits_long_for_a_departed_client_whose_upload_is_being_read() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(SOCK_NONBLOCK);
+    machine.send_input(PLAYER, &[0; 1000]);
+    machine.apply_event(Event::UpdatesRefused { player: PLAYER, has_input_end: true });
+    for _ in 0..500 {
+        assert!(machine.write_bytes(connection, &[0; 1 << 19]) >= 200 << 10);
+        assert_eq!(machine.write_bytes(connection, b"x"), negate_errno(EAGAIN));
+        assert_eq!(machine.read_bytes(connection, 1).unwrap().len(), 1);
+        advance_clock(&mut machine, Duration::from_millis(1));
+        assert_eq!(machine.poll_descriptor(connection), POLLIN | POLLOUT);
+    }
+    let mut length = 0_i32;
+    assert_eq!(run_syscall!(machine, SYS_ioctl, connection, TIOCOUTQ, &raw mut length), 0);
+    assert!((1..1 << 19).contains(&length), "length = {length}");
+    advance_clock(&mut machine, STALL_TIMEOUT);
+    assert_eq!(machine.poll_descriptor(connection), RESET_EVENTS);
 }
 
 #[test]
