@@ -25,6 +25,7 @@ A client that stays blocked through three searches and then exits still waits fo
 | Before | 39 |
 | Each locate reply restarts the join timeout | 9, 8 |
 | The same, and a stream that loses over two thirds of a full window halves it down to one packet | 10, 20, 5, 17 |
+| Shipped: an upload with a known route waits 15 minutes for its join | 7, 1. The log of the second run shows a gap in the inputs that lasted 15 s |
 
 The smaller window was dropped. With it each joined session still probes once a second and pings three hosts five times a second, and each other one sends 6 KB of joins and locate requests a second.
 By that count the packets outside any window exceed the link. A fix needs one pacer for all packets of a proxy.
