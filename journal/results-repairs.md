@@ -17,6 +17,10 @@ A match is due exactly while the table allows more than the report has. A copy c
 | A lost match | Each run asked all hosts for longer output | Only until it has a manifest. A host with more extends that in its own run, and the last read of a download still asks all |
 | Full disks among the candidates | Publish free space: a change of the host record. Try all: 400 writes for each attempt. Try those last that have failed last | The last. The times are shared by all matches of an agent, and an archive that cannot fit is refused before its first byte |
 
+## What failed
+
+The first table had only the healthy hosts, and so missed a quorum that shrinks ([BR3](bugs/BR3-blocked-results-miss-a-smaller-quorum.md)). Whatever a run depends on must be in the comparison.
+
 ## What remains
 
 - A repair reads the record of its match, and that of each holder. After the loss of a rack that is a few keys for each affected match and holder, in place of 800.

@@ -34,6 +34,26 @@ impl SavedRecord {
         [&record[..record.len() - 1], b",", &annotations[1..]].concat()
     }
 
+    /// Returns `stored` with the fields of this end that an agent of release `2517e9da` drops when it adds a holder.
+    pub fn restore_dropped_fields(&self, stored: &MatchRecord) -> MatchRecord {
+        let (saved, mut record) = (&self.record, stored.clone());
+        if let (Some(saved_end), Some(end)) = (&saved.end, &mut record.end)
+            && (saved.descriptor.id, saved_end.ended_at) == (stored.descriptor.id, end.ended_at)
+        {
+            end.crash = end.crash.take().or_else(|| saved_end.crash.clone());
+            end.final_state = end.final_state.or(saved_end.final_state);
+            // If a second member has confirmed the files since, the reconciler clears this again.
+            if let (Some(saved), Some(manifest)) = (&saved_end.manifest, &mut end.manifest) {
+                manifest.has_unverified_files |=
+                    saved.has_unverified_files && saved.files == manifest.files;
+            }
+            record.descriptor.copy_count =
+                stored.descriptor.copy_count.or(saved.descriptor.copy_count);
+            record.undecided_count = stored.undecided_count.max(saved.undecided_count);
+        }
+        record
+    }
+
     pub fn decode_file(bytes: &[u8]) -> Option<Self> {
         let Annotations { revision, is_removed } = serde_json::from_slice(bytes).ok()?;
         Some(Self { record: MatchRecord::decode_record(bytes).ok()?, revision, is_removed })
@@ -48,6 +68,36 @@ mod tests {
         [1,"duel",[["udp",7000]],{},"ab",2,true,false,3],2,
         [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","10.0.0.2:1","10.0.0.2:2"]],
         "drift",0,0,null]}"#;
+
+    #[test]
+    fn restores_what_an_old_agent_drops_and_keeps_what_it_adds() {
+        use understudy_protocol::records::{MatchEnd, MatchOutcome, ResultManifest};
+        use understudy_protocol::time::WallTime;
+
+        let create_record = |has_new_fields: bool, copy_hosts: &[&str], ended_at| {
+            let mut record = MatchRecord::decode_record(RECORD).unwrap();
+            let (files, has_unverified_files) = (Err("none".into()), has_new_fields);
+            let manifest = ResultManifest {
+                lengths: [0; 2],
+                hashes: [None, None],
+                files,
+                has_unverified_files,
+            };
+            record.descriptor.copy_count = has_new_fields.then_some(3);
+            record.end = Some(MatchEnd {
+                final_state: has_new_fields.then(Default::default),
+                copy_hosts: copy_hosts.iter().map(|name| name.to_string()).collect(),
+                manifest: Some(Box::new(manifest)),
+                ..MatchEnd::new(MatchOutcome::Lost, WallTime(ended_at))
+            });
+            record
+        };
+        let saved = SavedRecord::new(create_record(true, &[], 1), Revision(1));
+        let restored = saved.restore_dropped_fields(&create_record(false, &["c"], 1));
+        assert_eq!(restored, create_record(true, &["c"], 1));
+        let other_end = create_record(false, &[], 2);
+        assert_eq!(saved.restore_dropped_fields(&other_end), other_end);
+    }
 
     #[test]
     fn each_release_reads_the_file_of_the_other() {

@@ -10,7 +10,10 @@ use hyper::{Method, Response};
 
 use super::transport::{ApiRequest, convert_body_error, parse_header, read_body};
 use super::{ApiClient, ClientError, format_match_path};
-use crate::api::{ARTIFACT_LENGTH_HEADER, LOG_COMPLETE_HEADER, LogChunk, LogsQuery, MatchState};
+use crate::api::{
+    ARTIFACT_LENGTH_HEADER, ApiError, ErrorCode, LOG_COMPLETE_HEADER, LogChunk, LogsQuery,
+    MatchState,
+};
 
 /// The number of times that a download may break off. The hosts of both copies and the serving agent can fail.
 const MAX_INTERRUPTION_COUNT: usize = 3;
@@ -79,11 +82,22 @@ impl ApiClient {
         let mut interruption_count = 0;
         loop {
             let start_offset = query.offset;
-            let body = self.open_download(&request.clone().set_query(&query)).await?.into_body();
-            match write_body(body, output, &mut query.offset).await {
+            let response = self.open_download(&request.clone().set_query(&query)).await?;
+            // Without a length, each request would get the bytes that a running match has added since.
+            let has_length = response.headers().contains_key(ARTIFACT_LENGTH_HEADER);
+            match write_body(response.into_body(), output, &mut query.offset).await {
                 // Another host may have a longer copy.
                 Ok(()) if summary.state == MatchState::Lost && query.offset > start_offset => {}
-                Err(ClientError::Unreachable(_)) if query.offset > start_offset => {}
+                Err(ClientError::Unreachable(_))
+                    if !has_length && interruption_count == MAX_INTERRUPTION_COUNT =>
+                {
+                    let message = format!(
+                        "the recording of match {name} may continue after offset {}: its primary does not answer",
+                        query.offset
+                    );
+                    return Err(ApiError { code: ErrorCode::HostUnavailable, message }.into());
+                }
+                Err(ClientError::Unreachable(_)) if has_length && query.offset > start_offset => {}
                 Err(ClientError::Unreachable(_)) if interruption_count < MAX_INTERRUPTION_COUNT => {
                     interruption_count += 1;
                 }

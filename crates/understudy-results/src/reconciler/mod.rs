@@ -114,6 +114,12 @@ pub fn list_holders(record: &MatchRecord) -> impl Iterator<Item = &String> + Clo
     record.list_members().map(|member| &member.host.name).chain(copy_hosts)
 }
 
+/// Returns the largest quorum that the registered `hosts` can be required to form.
+pub(crate) fn compute_max_quorum(hosts: &[Candidate]) -> usize {
+    let host_count = hosts.iter().filter(|it| it.accepts_copies).count();
+    host_count.clamp(MIN_QUORUM, MAX_QUORUM).min(hosts.len().max(1))
+}
+
 /// Makes one attempt to achieve the goal of `task`. The survey shows how far it has come.
 pub async fn reconcile_copies(cluster: &impl Cluster, task: Task<'_>) -> Survey {
     let survey = Survey::new(&task);
@@ -166,9 +172,7 @@ impl<C: Cluster> Attempt<'_, C> {
         if self.candidates.is_none() {
             let result = self.cluster.list_candidates().await;
             if let Ok(candidates) = &result {
-                let host_count = candidates.iter().filter(|it| it.accepts_copies).count();
-                let max_quorum = host_count.max(MIN_QUORUM).min(candidates.len().max(1));
-                self.survey.quorum = self.survey.quorum.min(max_quorum);
+                self.survey.quorum = self.survey.quorum.min(compute_max_quorum(candidates));
             }
             self.survey.listing_error = result.as_ref().err().cloned();
             self.candidates = Some(result.unwrap_or_default());
@@ -501,6 +505,7 @@ impl Survey {
             copy_hosts: copies.map(|(host, _)| host.clone()).collect(),
             target_count: if has_available_part { self.get_target_count() } else { 0 },
             awaited_hosts: awaited_hosts.into_iter().cloned().collect(),
+            quorum: self.quorum,
         }
     }
 

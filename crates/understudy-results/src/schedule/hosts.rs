@@ -7,6 +7,7 @@ use understudy_protocol::records::HostIdentity;
 
 use super::CopyReport;
 use crate::Candidate;
+use crate::reconciler::compute_max_quorum;
 
 /// How long a host is down or unusable before its copies are replaced. It outlasts routine pauses and restarts.
 pub const HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -25,7 +26,10 @@ pub(super) struct HostHealth {
     /// It rises with each change.
     pub generation: u64,
     healthy_hosts: HashMap<String, HealthyHost>,
+    /// For each other host that is up, the generation since which it is. It can still be a source.
+    unusable_generations: HashMap<String, u64>,
     registered_names: HashSet<String>,
+    max_quorum: usize,
     /// The number of healthy hosts that take new copies.
     target_count: usize,
     /// Up to two of those hosts, in different racks.
@@ -56,9 +60,21 @@ impl HostHealth {
         }
         let healthy_count = self.healthy_hosts.len();
         self.healthy_hosts.retain(|_, host| now - host.confirmed_at < HOLDER_TIMEOUT);
-        if !has_changed && healthy_count == self.healthy_hosts.len() {
+        let unusable_generations: HashMap<_, _> = (hosts.iter())
+            .filter(|it| it.accepts_copies && !self.healthy_hosts.contains_key(&it.host.name))
+            .map(|it| {
+                let generation = self.unusable_generations.get(&it.host.name);
+                (it.host.name.clone(), *generation.unwrap_or(&next_generation))
+            })
+            .collect();
+        let max_quorum = compute_max_quorum(hosts);
+        has_changed |= healthy_count != self.healthy_hosts.len()
+            || unusable_generations != self.unusable_generations
+            || max_quorum != self.max_quorum;
+        if !has_changed {
             return false;
         }
+        (self.unusable_generations, self.max_quorum) = (unusable_generations, max_quorum);
         (self.generation, self.registered_names) = (next_generation, names);
         let mut targets =
             self.healthy_hosts.values().filter(|it| it.is_target).map(|it| &it.identity);
@@ -82,10 +98,13 @@ impl HostHealth {
         let lacks_rack = copies.iter().all(|it| it.identity.shares_rack(&copies[0].identity))
             && self.rack_samples.iter().any(is_new_rack);
         let can_answer = |name: &String| {
-            self.healthy_hosts.contains_key(name) || !self.registered_names.contains(name)
+            self.healthy_hosts.contains_key(name)
+                || self.unusable_generations.get(name).is_some_and(|it| *it > generation)
+                || !self.registered_names.contains(name)
         };
         (copies.len() < report.target_count && has_free_target)
             || (report.target_count > 0 && lacks_rack)
             || report.awaited_hosts.iter().any(can_answer)
+            || (!report.awaited_hosts.is_empty() && self.max_quorum < report.quorum)
     }
 }

@@ -31,6 +31,8 @@ pub struct CopyReport {
     pub target_count: usize,
     /// If the results are not whole and saved, the hosts whose failures prevent that.
     pub awaited_hosts: Vec<String>,
+    /// The number of disks that the run has required for saved results.
+    pub quorum: usize,
 }
 
 /// What a run of the reconciler has left.

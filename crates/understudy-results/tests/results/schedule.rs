@@ -31,7 +31,7 @@ fn create_candidate(index: usize) -> Candidate {
 fn create_report(copy_indexes: &[usize], awaited_indexes: &[usize]) -> Outcome {
     let [copy_hosts, awaited_hosts] = [copy_indexes, awaited_indexes]
         .map(|indexes| indexes.iter().map(|index| format!("host-{index}")).collect());
-    Outcome::Ended(CopyReport { copy_hosts, target_count: 3, awaited_hosts })
+    Outcome::Ended(CopyReport { copy_hosts, target_count: 3, awaited_hosts, quorum: 3 })
 }
 
 impl Fleet {
@@ -119,6 +119,30 @@ fn results_that_lack_a_host_wait_for_its_return_or_its_removal() {
         fleet.hosts.truncate(if is_removed { 3 } else { 4 });
         assert_eq!(fleet.wait_for_run(HOUR), Some(0));
     }
+}
+
+#[test]
+fn unsaved_results_are_due_once_the_quorum_shrinks() {
+    let mut fleet = Fleet::start_fleet(3, &[2]);
+    fleet.finish_run(create_report(&[0, 1], &[2]));
+    assert_eq!(fleet.wait_for_run(4 * HOLDER_TIMEOUT), None);
+    fleet.hosts[2].accepts_copies = false;
+    assert_eq!(fleet.wait_for_run(HOUR), Some(0));
+    // The arbiter learns of the death later than the heartbeats do.
+    fleet.finish_run(create_report(&[0, 1], &[2]));
+    assert_eq!(fleet.wait_for_run(HOUR), Some(1));
+}
+
+#[test]
+fn an_awaited_host_that_returns_unusable_causes_one_run() {
+    let mut fleet = Fleet::start_fleet(4, &[3]);
+    fleet.hosts[3].accepts_copies = false;
+    fleet.finish_run(create_report(&[0, 1, 2], &[3]));
+    assert_eq!(fleet.wait_for_run(4 * HOLDER_TIMEOUT), None);
+    fleet.hosts[3].accepts_copies = true;
+    assert_eq!(fleet.wait_for_run(HOUR), Some(0));
+    fleet.finish_run(create_report(&[0, 1, 2], &[3]));
+    assert_eq!(fleet.wait_for_run(4 * HOLDER_TIMEOUT), None);
 }
 
 #[test]

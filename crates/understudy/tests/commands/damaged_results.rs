@@ -18,8 +18,8 @@ use crate::results::{
 };
 use crate::shutdown::ChildAgent;
 use crate::stored_results::{
-    has_archive, list_files, read_stream, remove_files, retain_ranges, wait_for_copy,
-    wait_for_manifest,
+    falsify_output, has_archive, list_files, read_stream, remove_files, retain_ranges,
+    wait_for_copy, wait_for_manifest,
 };
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
@@ -291,6 +291,25 @@ fn a_third_host_takes_the_copy_of_a_holder_that_stays_unusable() {
     wait_until(|| fs::create_dir(&probe_path).is_ok(), TIMEOUT);
     wait_for_copy(&cluster, "host-3");
     kill_hosts(&cluster, &["host-1", "host-2"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn output_that_differs_from_the_manifest_is_replaced() {
+    let cluster = start_with_ended_match();
+    let (output, directory) =
+        (cluster.run_command("match logs one"), get_match_directory(&cluster, "host-1"));
+    kill_hosts(&cluster, &["host-1"]);
+    falsify_output(&directory);
+    cluster.restart_dead_agents();
+    let is_replaced = || {
+        read_stream(&directory, Stream::Console) == output.as_bytes()
+            && list_files(&directory, "console")
+                .iter()
+                .all(|it| !fs::read(it).unwrap_or_default().ends_with(b"???"))
+    };
+    wait_until(is_replaced, TIMEOUT);
+    kill_hosts(&cluster, &["host-2"]);
     assert_complete_results(&cluster);
 }
 

@@ -46,6 +46,14 @@ pub fn retain_ranges(directory: &Path, ranges: &[Range<usize>]) {
     }
 }
 
+/// Stores other bytes as the output in `directory`, with valid chunks. Its agent must not run.
+pub fn falsify_output(directory: &Path) {
+    let (bytes, copy) = (read_stream(directory, Stream::Console), open_copy(directory));
+    copy.discard_stream(Stream::Console).unwrap();
+    copy.write_bytes(Stream::Console, 0, &vec![b'?'; bytes.len()]).unwrap();
+    copy.sync_stream(Stream::Console, &|| ()).unwrap();
+}
+
 /// Returns the files in `directory` whose names start with `prefix`.
 pub fn list_files(directory: &Path, prefix: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();

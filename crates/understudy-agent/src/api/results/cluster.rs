@@ -18,7 +18,8 @@ use understudy_core::quorum::get_commit_size;
 use understudy_operator::api::{ErrorCode, HostState, MatchQuery};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
-use understudy_protocol::ids::{AgentId, MatchId, Revision};
+use understudy_protocol::compatibility::predates_quorum;
+use understudy_protocol::ids::{AgentId, Epoch, MatchId, Revision};
 use understudy_protocol::records::{HostRecord, MatchRecord, ResultDigest};
 use understudy_results::{
     Candidate, Cluster, Goal, HostError, Inventory, MAX_QUORUM, Order, Stream, StreamEnd, Survey,
@@ -78,6 +79,8 @@ pub(super) struct MatchHosts {
     pub match_name: String,
     /// The agents of the members, while the match runs.
     pub member_agents: Vec<AgentId>,
+    /// The agent of the recorded primary and its epoch, while the match runs.
+    primary: Option<(AgentId, Epoch)>,
     /// The hosts that are preferred for a copy: the holders, and then those of the spares.
     preferred_hosts: Vec<String>,
     /// Whether a download depends on the list of hosts, which then must not omit one that has just registered.
@@ -94,6 +97,7 @@ impl MatchHosts {
             match_id,
             match_name,
             member_agents: Vec::new(),
+            primary: None,
             preferred_hosts,
             needs_current_hosts: false,
             entries: Mutex::default(),
@@ -114,6 +118,7 @@ impl MatchHosts {
                 || (matches!(goal, Goal::ServeStream(..)) && record.end.is_some());
         let members = record.list_members().filter(|_| record.end.is_none());
         hosts.member_agents = members.map(|member| member.host.agent).collect();
+        hosts.primary = record.end.is_none().then_some((record.primary.host.agent, record.epoch));
         // A request to a silent host takes a second to fail.
         let entries = join_all(list_holders(record).map(|name| hosts.find_entry(name))).await;
         let is_silent = |entry: &ApiResult<_>| {
@@ -222,7 +227,13 @@ impl MatchHosts {
                 let request = request.set_query(&self.create_query()).set_body(order);
                 let response =
                     self.state.forward_request(&host, request, SHORT_PROBE_TIMEOUT).await?;
-                Ok(decode_body(response.body())?)
+                let mut inventory: Inventory = decode_body(response.body())?;
+                // Such an agent does not report its role.
+                if predates_quorum(&host.compatibility_class) && inventory.has_member {
+                    let primary = self.primary.filter(|(agent, _)| *agent == host.identity.agent);
+                    inventory.primary_epoch = primary.map(|(_, epoch)| epoch);
+                }
+                Ok(inventory)
             }
         }
     }

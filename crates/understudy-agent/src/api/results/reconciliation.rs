@@ -13,7 +13,7 @@ use crate::api::records::MatchView;
 use crate::api::{ApiState, POLL_INTERVAL};
 
 /// How long a caller waits for a slow disk, for a takeover, or for a member to learn of the end. An export has no limit.
-const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The longest delay of `match stop`. The members go on saving the results after it.
 const STOP_DELAY_LIMIT: Duration = Duration::from_secs(5);

@@ -158,10 +158,11 @@ impl ApiState {
         let (results, match_id) = (self.node.get_results(), copy.get_id());
         // Without its name, the match is left to the other holders, until an order of theirs supplies it.
         let Some(name) = results.find_name(copy).await? else { return Ok(Outcome::Idle) };
-        if let Some(saved) = self.load_saved_record(copy).await {
-            self.restore_saved_record(copy, &saved).await?;
+        let saved = self.load_saved_record(copy).await;
+        if let Some(saved) = &saved {
+            self.restore_saved_record(copy, saved).await?;
         }
-        let view = match self.read_match(&name, Some(&match_id.to_string())).await {
+        let mut view = match self.read_match(&name, Some(&match_id.to_string())).await {
             Err(error) if error.has_code(ErrorCode::NotFound) => {
                 if self.expiry.is_removed(match_id)
                     || self.arbiter.is_removal_proven(match_id).await?
@@ -173,6 +174,12 @@ impl ApiState {
             }
             result => result?,
         };
+        while let Some(record) =
+            saved.as_ref().map(|it| it.restore_dropped_fields(view.get_record()))
+            && record != *view.get_record()
+        {
+            self.swap_ended_record(&mut view, &record).await?;
+        }
         let is_done = |it: &Reconciliation| it.has_manifest() || it.view.get_record().end.is_none();
         let outcome = Reconciliation::run_until(self, view, Goal::Replicate, is_done).await?;
         let (record, survey) = (outcome.view.get_record(), &outcome.survey);

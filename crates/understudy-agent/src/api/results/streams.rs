@@ -1,11 +1,12 @@
 //! Reads the saved bytes of the output or the recording of a match, each from any host that has them.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::body::Bytes;
 use understudy_results::{Cluster, Goal, Order, Stream, StreamEnd};
 
-use super::reconciliation::Reconciliation;
+use super::reconciliation::{PENDING_TIMEOUT, Reconciliation};
 use crate::api::error::ApiResult;
 use crate::api::records::MatchView;
 use crate::api::{ApiState, POLL_INTERVAL};
@@ -14,6 +15,8 @@ pub(super) struct StreamReader {
     outcome: Reconciliation,
     stream: Stream,
     end: StreamEnd,
+    /// When the reader first had all saved bytes of a stream whose length is open.
+    waiting_since: Option<Instant>,
 }
 
 async fn save_stream(
@@ -64,7 +67,7 @@ impl StreamReader {
             outcome = save_stream(state, outcome.view, stream, offset, StreamEnd::Optional).await?;
         }
         let end = if should_wait { StreamEnd::Optional } else { StreamEnd::Required };
-        Ok(Self { outcome, stream, end })
+        Ok(Self { outcome, stream, end, waiting_since: None })
     }
 
     fn is_length_open(&self) -> bool {
@@ -97,8 +100,13 @@ impl StreamReader {
     /// Returns the bytes at `offset`. They are empty from [`Self::get_length`] on, and in the unsaved output
     /// of a running match, which a client may follow.
     pub async fn read_bytes(&mut self, offset: u64) -> ApiResult<Bytes> {
-        if let Ok(bytes) = self.read_saved_bytes(offset).await {
-            return Ok(bytes);
+        let result = self.read_saved_bytes(offset).await;
+        // A match that keeps adding bytes must not extend the wait for its primary.
+        if result.is_ok()
+            || (self.is_length_open()
+                && self.waiting_since.get_or_insert_with(Instant::now).elapsed() >= PENDING_TIMEOUT)
+        {
+            return result;
         }
         // A source may have failed or found damage, or the match may have moved or ended.
         let state = self.outcome.hosts.state.clone();

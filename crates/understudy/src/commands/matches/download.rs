@@ -5,7 +5,7 @@ use std::path::{self, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use understudy_operator::api::{ErrorCode, LogsQuery, MatchInfo, MatchState};
+use understudy_operator::api::{ErrorCode, LogChunk, LogsQuery, MatchInfo, MatchState};
 use understudy_operator::{ApiClient, ClientError};
 use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 use understudy_supervisor::unpack_archive;
@@ -16,6 +16,12 @@ use crate::output::print_bytes;
 /// How long `--follow` keeps retrying while the output is unavailable.
 const FOLLOW_OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const FOLLOW_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long `match logs` prints the new output of a running match whose length no primary confirms.
+const OPEN_LENGTH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A shorter response has nearly always reached the end of the saved output.
+const MIN_FULL_CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct LogsArguments {
@@ -56,6 +62,14 @@ fn should_retry(error: &ClientError, answered_at: &mut Instant, now: Instant) ->
     error.is_transient() && now - *answered_at < FOLLOW_OUTAGE_TIMEOUT
 }
 
+/// Returns whether a download has followed output without a length for too long. Each new byte ends the wait of the
+/// agent, so only the client can bound it.
+fn is_length_overdue(chunk: &LogChunk, open_since: &mut Option<Instant>, now: Instant) -> bool {
+    chunk.length.is_none()
+        && chunk.bytes.len() < MIN_FULL_CHUNK_BYTES
+        && now - *open_since.get_or_insert(now) >= OPEN_LENGTH_TIMEOUT
+}
+
 pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<()> {
     // The id keeps the output of a later match with the same name from being appended.
     let summary = client.get_match(&arguments.name).await?.summary;
@@ -66,7 +80,7 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
     // A running match may produce output faster than it is printed.
     let mut end_offset = None;
     let mut query = LogsQuery { offset: arguments.offset, wait: arguments.follow, id: Some(id) };
-    let mut answered_at = Instant::now();
+    let (mut answered_at, mut open_since) = (Instant::now(), None);
     loop {
         match client.read_logs(&arguments.name, &query).await {
             Ok(chunk) => {
@@ -87,6 +101,16 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
                     return Ok(());
                 }
                 answered_at = Instant::now();
+                if !arguments.follow
+                    && is_running
+                    && is_length_overdue(&chunk, &mut open_since, answered_at)
+                {
+                    bail!(
+                        "the output of match {} may continue after offset {}: its primary does not answer",
+                        arguments.name,
+                        query.offset
+                    );
+                }
             }
             Err(error)
                 if arguments.follow && should_retry(&error, &mut answered_at, Instant::now()) =>
@@ -157,6 +181,18 @@ pub async fn download_recording(client: &ApiClient, arguments: RecordingArgument
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn new_output_does_not_extend_the_wait_for_a_length() {
+        let (started_at, mut open_since) = (Instant::now(), None);
+        let mut is_overdue = |byte_count, length, second| {
+            let chunk = LogChunk { bytes: vec![0; byte_count].into(), is_complete: false, length };
+            is_length_overdue(&chunk, &mut open_since, started_at + Duration::from_secs(second))
+        };
+        assert!((0..60).all(|second| !is_overdue(1 << 20, None, second)));
+        assert!((60..70).all(|second| !is_overdue(10, None, second)));
+        assert!(!is_overdue(10, Some(100), 70) && is_overdue(10, None, 70));
+    }
 
     #[test]
     fn an_outage_of_the_arbiter_does_not_count_towards_the_timeout_of_follow() {
