@@ -301,6 +301,14 @@ mod tests {
         let (_clusters, arbiter) = start_shards().await;
         let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
         let store = shards.get_store(create_call(), 1).await.unwrap();
+        // These fill the first page of the scan.
+        for chunk_index in 0..6 {
+            let keys =
+                Vec::from_iter((0..100).map(|index| format!("matches/{chunk_index}-{index}")));
+            let writes =
+                keys.iter().map(|key| store.write_key(create_call(), key, None, Some(b"shard")));
+            futures_util::future::try_join_all(writes).await.unwrap();
+        }
         for key in ["matches/a", "matches/b", "matches/c"] {
             store.write_key(create_call(), key, None, Some(b"shard")).await.unwrap();
         }

@@ -204,7 +204,7 @@ async fn shard_0_points_to_an_intact_shard_while_another_is_down_and_is_complete
         join_all(chunk.iter().map(|record| store_match(&agent, record))).await;
     }
     store_match(&agent, &create_match("other", 0, 1)).await;
-    shards[1].stop_member(0).unwrap();
+    shards[1].kill_member(0).unwrap();
     shards[0].replace_data(None).await.unwrap();
     let recovery = detect_loss(&agent, 0).await;
     retry_call(|| agent.restore_shard_identity(0)).await;
@@ -213,7 +213,7 @@ async fn shard_0_points_to_an_intact_shard_while_another_is_down_and_is_complete
     let error = describe_refusal(&agent, &recovery).await;
     assert!(error.contains("the matches of shard 1"), "{error}");
 
-    shards[1].continue_member(0).unwrap();
+    shards[1].restart_member(0).unwrap();
     retry_call(|| agent.wait_for_restored_pointers(1)).await;
     wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
     assert!(read_match(&agent, "other").await.is_some());

@@ -145,6 +145,14 @@ async fn accept_records(
     names: &[String],
     policy: UncertainMatchPolicy,
 ) -> Result<()> {
+    // A wrong name must not declare any host dead.
+    for name in names {
+        let stored = arbiter.get_record::<MatchRecord>(name).await?;
+        ensure!(
+            stored.is_some_and(|it| it.value.is_unverified),
+            "no unverified match is named {name}"
+        );
+    }
     let read_at = complete_recoveries(arbiter).await?;
     let mut records = arbiter.list_records::<MatchRecord>(ListOptions::default()).await?.records;
     records

@@ -359,17 +359,22 @@ async fn one_follower_that_reaches_the_emptied_arbiter_keeps_the_name_of_its_mat
     etcd.kill_member(0).unwrap();
     connection.send_replace(false);
     etcd.replace_data(None).await.unwrap();
-    let is_offered =
-        async || arbiter.get_record::<MatchRecord>("one").await.is_ok_and(|it| it.is_some());
+    let is_offered = async || {
+        let stored = arbiter.get_record::<MatchRecord>("one").await.ok().flatten();
+        stored.is_some_and(|it| it.value.is_unverified && it.value.descriptor == before.descriptor)
+    };
     wait_until_async(is_offered, TIMEOUT).await;
-    assert!(
-        !cluster
-            .create_command("match start --name one --udp 1 -- ./counter")
-            .output()
-            .unwrap()
-            .status
-            .success()
-    );
+    let names_absent_hosts = || {
+        let start = "match start --name one --udp 1 -- ./counter";
+        let output = cluster.create_command(start).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        let text = String::from_utf8_lossy(&output.stderr);
+        text.contains("have not reported their matches: host-2, host-3, host-4;")
+    };
+    wait_until(names_absent_hosts, TIMEOUT);
+    let accept = format!("cluster accept-records {AGENT_CONFIG} other");
+    cluster.expect_failure(&accept, "no unverified match is named other");
+    cluster.expect_failure("match list", "have not reported their matches");
     player.increment_count();
 
     connection.send_replace(true);
