@@ -489,6 +489,19 @@ fn a_follower_does_not_depose_a_primary_that_the_other_follower_hears() {
 }
 
 #[test]
+fn two_members_in_a_partition_do_not_keep_deposing_each_other() {
+    run_scenario(2, |cluster| {
+        cluster.parameters.min_copy_duration = 700 * MILLISECOND;
+        let hosts = list_hosts(cluster);
+        cluster.inject_fault(hosts[0], Fault::Cut(1 << hosts[1], 1 << hosts[1]), 5 * SECOND);
+        cluster.run_for(5 * SECOND);
+        println!("epoch {}", get_record(cluster).epoch);
+        assert_freeze(cluster, 1_200 * MILLISECOND);
+        assert!(get_record(cluster).epoch.0 <= 3);
+    });
+}
+
+#[test]
 fn two_drains_leave_three_members_if_one_host_is_free() {
     run_scenario(4, |cluster| {
         let hosts = list_hosts(cluster);
