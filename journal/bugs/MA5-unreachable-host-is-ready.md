@@ -15,3 +15,6 @@ Reporting a `fault` was rejected. A host cannot tell its own isolation from the 
 **What remains.** A port that is closed after the first link does not change readiness, and no alert reports either case.
 
 **Tests.** `readiness_fails_while_no_live_partner_has_reached_the_agent`, and `cases/manual/isolated_host_is_ready.py`.
+
+**The fix is reverted, with its test, and the bug is open.** Its case failed in both later runs, for an unknown reason. And for about a second after a start, its refusal hid that of the upgrade gate,
+so `an_upgrade_to_other_protocols_waits_for_the_old_matches` failed once on an idle machine. A further attempt must check the gate first.

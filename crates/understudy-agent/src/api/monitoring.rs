@@ -106,11 +106,6 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
         return Err(RequestError::new(ErrorCode::ArbiterUnavailable, message));
     }
     if !must_converge {
-        if state.node.get_membership().is_unreached() {
-            return refuse(
-                "no other agent has reached this one; open the port of peer_address for UDP and TCP",
-            );
-        }
         if state.upgrade_gate.is_open() {
             state.read_host(&state.host_name).await.map_err(hide_cause)?;
             return Ok("ok\n");

@@ -133,7 +133,6 @@ impl Membership {
             registration_lost: Notify::new(),
             primary_choice_count: AtomicUsize::new(0),
             is_displaced: AtomicBool::new(false),
-            has_accepted_link: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         });
         let mut work = BackgroundWork { shared: shared.clone(), tasks: JoinSet::new() };
@@ -328,18 +327,6 @@ impl Membership {
     /// Returns the registration of the host `name`, if it is this one or its heartbeats arrive.
     pub fn find_heard_host(&self, name: &str) -> Option<HostRecord> {
         self.work.shared.lock_placement().find_heard_host(name)
-    }
-
-    pub(crate) fn record_accepted_link(&self) {
-        self.work.shared.has_accepted_link.store(true, Ordering::Relaxed);
-    }
-
-    /// Returns whether partners run, and none has reached this agent since its start. Each opens a link within a
-    /// second once heartbeats pass both ways, so one link shows that the peer port is open for UDP and TCP.
-    pub fn is_unreached(&self) -> bool {
-        let shared = &self.work.shared;
-        !shared.has_accepted_link.load(Ordering::Relaxed)
-            && shared.lock_cached_placement().has_live_partner()
     }
 
     /// Returns the number of registered hosts.

@@ -40,8 +40,6 @@ pub(super) struct Shared {
     pub primary_choice_count: AtomicUsize,
     /// Whether the stored host record belongs to another agent.
     pub is_displaced: AtomicBool,
-    /// Whether another agent has opened a link to this one.
-    pub has_accepted_link: AtomicBool,
     pub is_stopped: AtomicBool,
 }
 

@@ -351,11 +351,6 @@ impl Placement {
         self.list_partner_hosts().map(|host| &host.record.identity)
     }
 
-    /// Returns whether a partner has a liveness record, whether or not its heartbeats arrive.
-    pub fn has_live_partner(&self) -> bool {
-        self.list_partner_hosts().any(Host::has_liveness)
-    }
-
     /// Returns all registered hosts, ordered by name.
     pub fn list_hosts(&self) -> Vec<HostSummary> {
         let summarize_host = |host: &Host| HostSummary {
