@@ -20,7 +20,7 @@ from fleet_machine import Machine
 from fleet_plan import ETCD_MEMBER_COUNT, STEPS, ZONE_COUNT, Plan
 from fleet_report import print_report
 
-DEFAULT_STEPS = "quiet host rack leader pauses rack two-racks zone"
+DEFAULT_STEPS = "quiet host rack leader pauses second-rack zone restore"
 RELEASE_DIRECTORY = Path(__file__).resolve().parents[2] / "target/release"
 
 
@@ -36,7 +36,7 @@ def add_plan_options(parser: argparse.ArgumentParser) -> None:
     add_option = parser.add_argument
     add_option("--bench", type=resolve_path, default=RELEASE_DIRECTORY / "understudy")
     add_option("--understudy", type=resolve_path, help="the build under test; default: --bench")
-    add_option("--etcd", default=shutil.which("etcd"), help="the path of etcd on its members")
+    add_option("--etcd", default=shutil.which("etcd"), help="its path; etcdctl is beside it")
     add_option("--racks", type=int, default=20)
     add_option("--without-zones", action="store_true", help="for a build that has no zones")
     add_option("--load", action="append", required=True, help="options of `bench load`; repeatable")
@@ -49,12 +49,15 @@ def add_plan_options(parser: argparse.ArgumentParser) -> None:
     add_option("--tunnel-processes", nargs="+", default=[], help="names; they carry the traffic")
     add_option("--network-device", default="eth0", help="the one whose traffic is counted")
     add_option("--limits", default="", help="further options of `cluster init`")
+    add_option("--narrow-system-paths", action="store_true", help="only the game's libraries")
     add_option("--seed", type=int, default=0, help="selects the hosts that pause")
 
 
 def write_plan(options: argparse.Namespace) -> Plan:
     if len(options.etcd_members) % ETCD_MEMBER_COUNT:
         sys.exit(f"--etcd-members needs {ETCD_MEMBER_COUNT} addresses for each shard")
+    if "restore" in options.steps[:-1]:
+        sys.exit("restore must be the last of --steps")
     plan = Plan(
         run_id=secrets.token_hex(4),
         understudy=str(options.understudy or options.bench),
@@ -86,14 +89,14 @@ def write_plan(options: argparse.Namespace) -> Plan:
         zone = "" if options.without_zones else f"zone-{rack_index % ZONE_COUNT}/"
         command += ["--host", f"host-{index},{zone}rack-{rack_index},{address}"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    if plan.understudy == plan.bench:
+    if options.narrow_system_paths:
         limit_system_tree(plan, options.plan / "fleet")
     plan.write_file(options.plan)
     return plan
 
 
 def limit_system_tree(plan: Plan, directory: Path) -> None:
-    """Makes each agent hash only the libraries of the game, since it restarts with an empty disk."""
+    """Makes each agent hash only the libraries of the game."""
     libraries = subprocess.run(["ldd", plan.arena], check=True, capture_output=True, text=True)
     setting = f"system_paths = {re.findall(r'(/[^ ]+) [(]', libraries.stdout)}\n"
     for path in directory.glob("hosts/*/agent.toml"):

@@ -23,8 +23,16 @@ from pathlib import Path
 from typing import Any
 
 from fleet_network import Prober, Responder
-from fleet_plan import ETCD_MEMBER_COUNT, GAP_BUCKET_SECONDS, PAUSE_SECONDS, Failure, Plan
+from fleet_plan import (
+    ETCD_MEMBER_COUNT,
+    GAP_BUCKET_SECONDS,
+    PAUSE_SECONDS,
+    SNAPSHOT_AGE_SECONDS,
+    Failure,
+    Plan,
+)
 from fleet_sampler import Sampler
+from fleet_snapshot import MemberSnapshot
 
 # The limit on each phase but the starts of the matches and the measurements.
 PHASE_TIMEOUT_SECONDS = 60
@@ -257,12 +265,15 @@ class Machine:
         self.agent.require_running()
         return bool(self.read_metrics())
 
-    def start_etcd(self) -> None:
+    def read_etcd_variables(self) -> dict[str, str]:
         directory = self.files / "etcd" / self.address
         text = (directory / "etcd.env").read_text().replace("/etc/etcd/understudy", str(directory))
         lines = text.replace("0.0.0.0", self.address).splitlines()
         variables = dict(line.split("=", 1) for line in lines if line[:1] not in ("", "#"))
-        variables["ETCD_DATA_DIR"] = str(self.data / "etcd")
+        return variables | {"ETCD_DATA_DIR": str(self.data / "etcd")}
+
+    def start_etcd(self) -> None:
+        variables = self.read_etcd_variables()
 
         def has_leader() -> bool:
             # A member exits if its predecessor has left a port bound.
@@ -271,6 +282,36 @@ class Machine:
             return "\netcd_server_has_leader 1" in self.read_metrics()
 
         wait_until(has_leader, "etcd has a leader")
+
+    def restore_etcd(self, restore_time: float) -> None:
+        """Rolls this member back by `SNAPSHOT_AGE_SECONDS`, as the others of its shard do."""
+        index = self.plan.etcd_members.index(self.address)
+        source = self.plan.etcd_members[index - index % ETCD_MEMBER_COUNT]
+        snapshot = MemberSnapshot(self.plan.etcd, self.read_etcd_variables(), self.data, source)
+        sleep_until(restore_time - SNAPSHOT_AGE_SECONDS)
+        if source == self.address:
+            snapshot.save_and_serve()
+        wait_until(snapshot.download_snapshot, "the snapshot has arrived")
+        snapshot.build_data_directory()
+        sleep_until(restore_time)
+        self.etcd.kill_process()
+        snapshot.replace_data_directory()
+        # No restored member may meet one that still has the later data.
+        sleep_until(restore_time + 1)
+        self.start_etcd()
+
+    def measure_recovery(self, restore_time: float) -> dict[str, Any]:
+        """Returns when the first listing after the restore succeeded, and what it contained."""
+        sleep_until(restore_time + 1)
+        counts: dict[str, Any] = {}
+
+        def try_listing() -> bool:
+            with suppress(json.JSONDecodeError):
+                counts.update(self.count_matches())
+            return bool(counts)
+
+        wait_until(try_listing, "a listing succeeds", self.plan.step_seconds + 20)
+        return counts | {"seconds": time.time() - restore_time}
 
     def start_agent(self) -> None:
         directory = self.data / "host"
@@ -334,8 +375,16 @@ class Machine:
         for fault_time, failure in sorted(faults, key=lambda fault: fault[0]):
             if stopped_at := self.inject_fault(fault_time, failure):
                 stops.append((fault_time, stopped_at))
+        recovery: dict[str, Any] = {}
+        if schedule.restore_offset_seconds is not None:
+            restore_time = origin + schedule.restore_offset_seconds
+            self.run_phase(plan.etcd_members, lambda: self.restore_etcd(restore_time))
+            self.run_phase(
+                plan.load_machines[:1], lambda: recovery.update(self.measure_recovery(restore_time))
+            )
         sleep_until(sampler.end_time)
         return {
+            "recovery": recovery,
             "faults": stops,
             "counters": sampler.counters,
             "stalls": sampler.stalls,

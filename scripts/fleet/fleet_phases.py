@@ -221,6 +221,20 @@ def print_causes(results: Results) -> None:
     print(f"\nreconfigurations: {dict(sorted(counts.items()))}")
 
 
+def print_restore(results: Results) -> None:
+    if (start := results.schedule.restore_offset_seconds) is None:
+        return
+    end = results.schedule.duration_seconds
+    print(f"\nrestore of etcd at {start} s")
+    for machine in results.select_machines(results.plan.load_machines[:1]):
+        print(f"  first listing: {machine.values.get('recovery') or 'none succeeded'}")
+    freezes = (match.compute_freeze(start, end) for match in results.matches.values())
+    print(f"  {'freeze: p50, p99, maximum':<44}{format_percentiles(freezes, 50, 99, 100)}")
+    for first, last in ((start + 2, start + 12), (start + 12, end - 2)):
+        print_fleet_utilization(results, results.hosts, first, last)
+        print_arbiter(results, first, last)
+
+
 def print_phases(results: Results) -> None:
     print_operations(results)
     print("\nbefore the first fault")
@@ -229,4 +243,5 @@ def print_phases(results: Results) -> None:
     print_arbiter(results, 0, first_offset - 1)
     for failure in results.schedule.failures:
         print_failure(results, failure)
+    print_restore(results)
     print_causes(results)

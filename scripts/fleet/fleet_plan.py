@@ -14,8 +14,13 @@ ZONE_COUNT = 3
 # The time that a restarted agent gets before the next step.
 RESTART_SECONDS = 8
 
-FAILURE_STEPS = ("host", "rack", "leader", "two-racks", "zone")
-STEPS = ("quiet", "pauses", *FAILURE_STEPS)
+# The time between the failures of the step `second-rack`.
+SECOND_RACK_DELAY_SECONDS = 15
+# The time between the snapshots of the step `restore` and the restore.
+SNAPSHOT_AGE_SECONDS = 15
+
+FAILURE_STEPS = ("host", "rack", "leader", "second-rack", "two-racks", "zone")
+STEPS = ("quiet", "pauses", "restore", *FAILURE_STEPS)
 
 
 @dataclass
@@ -36,6 +41,7 @@ class Schedule:
     failures: list[Failure] = field(default_factory=list)
     # Each pause is an offset in seconds and a host index.
     pauses: list[tuple[float, int]] = field(default_factory=list)
+    restore_offset_seconds: int | None = None
     duration_seconds: int = 0
 
 
@@ -90,9 +96,18 @@ class Plan:
         for step in self.steps:
             if step == "pauses":
                 pauses_start = schedule.duration_seconds
+            if step == "restore":
+                schedule.restore_offset_seconds = schedule.duration_seconds + SNAPSHOT_AGE_SECONDS
+                schedule.duration_seconds = schedule.restore_offset_seconds + self.step_seconds
+                continue
             if step not in FAILURE_STEPS:
                 schedule.duration_seconds += self.step_seconds // 2
                 continue
+            if step == "second-rack":
+                first = self.plan_failure("rack", schedule.duration_seconds, next_rack_index)
+                schedule.failures.append(first)
+                next_rack_index += 1
+                schedule.duration_seconds += SECOND_RACK_DELAY_SECONDS
             failure = self.plan_failure(step, schedule.duration_seconds, next_rack_index)
             schedule.failures.append(failure)
             next_rack_index += 2 if step == "two-racks" else 1

@@ -73,6 +73,12 @@ def print_report(plan: Plan, input_directory: Path, output_directory: Path) -> i
             exit_code = 1
         if machines := results.select_machines(addresses):
             print_machines(role, machines, results.schedule.duration_seconds)
+    triggers = Counter[str]()
+    for host in results.hosts.values():
+        for name in {name for _, values in host.values.get("metrics", []) for name in values}:
+            if name.startswith("understudy_takeovers_total"):
+                triggers[name] += round(host.compute_metric_growth(name, -1, 1e9))
+    print(f"\ntakeovers by trigger: {dict(sorted((+triggers).items()))}")
     for machine in results.select_machines(plan.load_machines[:1]):
         if counts := machine.values.get("match_counts"):
             seconds = machine.values["listing_seconds"]

@@ -27,6 +27,7 @@ CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 THREAD_GROUPS = {"shard-": "shards", "heartbeats": "heartbeats", "agent-copy": "copies"}
 METRIC_PATTERN = re.compile(
     r"^(?:understudy_(?:replicas|underreplicated_primaries|unstaged_primaries|dropped_packets_total"
+    r"|takeovers_total"
     r"|etcd_requests_total|sent_packets_total|sent_bytes_total|partners)"
     r"|etcd_server_(?:is_leader|leader_changes_seen_total|proposals_committed_total)"
     r"|etcd_disk_(?:wal_fsync|backend_commit)_duration_seconds_(?:sum|count)"
