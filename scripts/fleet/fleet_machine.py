@@ -22,7 +22,7 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
-from fleet_network import Prober, Responder
+from fleet_network import Beacon, Prober, Responder
 from fleet_plan import (
     ETCD_MEMBER_COUNT,
     GAP_BUCKET_SECONDS,
@@ -235,12 +235,16 @@ class Machine:
         self.wait_at_barrier("agents")
         peers = plan.hosts if self.address in plan.load_machines else plan.etcd_members
         start_thread(self.sampler.sample_round_trips, Prober(self.address), peers)
-        start_thread(self.sampler.sample_machine)
+        groups = (plan.hosts, plan.etcd_members, plan.load_machines)
+        group = next(it for it in groups if self.address in it)
+        beacon = Beacon(self.address, group[group.index(self.address) - 1])
+        start_thread(self.sampler.sample_machine, beacon)
         time.sleep(2 + 1.2 * HOST_POLL_SECONDS_PER_HOST * len(plan.hosts))
         self.run_phase(plan.load_machines, self.start_loads)
         start = self.agree_on_start("matches", plan.start_seconds + 10, CLOCK_PROBE_SECONDS + 1)
         samples: dict[str, Any] = {"start_time": start[0], "core_count": os.cpu_count()}
         self.run_phase(machines, lambda: samples.update(self.run_measurement(*start)))
+        samples["silences"] = beacon.silences
         self.run_phase(plan.load_machines, self.wait_for_recordings)
         self.run_phase(plan.load_machines[:1], lambda: samples.update(self.count_matches()))
         final_offset = self.wait_at_barrier("recorded", probe_seconds=CLOCK_PROBE_SECONDS)[1]
@@ -400,7 +404,11 @@ class Machine:
         started_at = time.monotonic()
         matches = json.loads(self.run_understudy("match", "list", "--json").stdout)
         states = (f"{match['state']} with {len(match.get('members', []))}" for match in matches)
-        return {"match_counts": Counter(states), "listing_seconds": time.monotonic() - started_at}
+        return {
+            "match_counts": Counter(states),
+            "drift_count": sum(match["drift_count"] for match in matches),
+            "listing_seconds": time.monotonic() - started_at,
+        }
 
     def inject_fault(self, fault_time: float, failure: Failure | None) -> float | None:
         """Runs `failure`, or else a pause. Returns when this machine stopped, if it did."""

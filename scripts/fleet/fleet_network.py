@@ -1,12 +1,17 @@
-"""The barriers of a fleet benchmark, and its probes of clocks and round trips."""
+"""The barriers of a fleet benchmark, and its probes of clocks, round trips and silences."""
 
 import json
 import socket
+import struct
 import threading
 import time
 from contextlib import suppress
 
 PORT = 7399
+BEACON_PORT = 7397
+# From asm-generic/socket.h; the module `socket` lacks it.
+SO_TIMESTAMPNS = 35
+MIN_SILENCE_SECONDS = 0.015
 POLL_SECONDS = 0.4
 # The number of latest probes, of which the fastest gives the offset of the clock.
 CLOCK_PROBE_COUNT = 16
@@ -44,6 +49,34 @@ class Responder:
             print(f"barrier {name}: {len(arrivals)} machines at {now:.0f}", flush=True)
             self.release_times[name], self.expected_count = now, len(arrivals)
         return self.release_times.get(name)
+
+
+class Beacon:
+    """Sends empty datagrams to one host, and records the silences of the host that sends to this one."""
+
+    def __init__(self, address: str, destination: str) -> None:
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 21)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.socket.bind((address, BEACON_PORT))
+        self.destination = (destination, BEACON_PORT)
+        self.received_at: float | None = None
+        # The start and the length of each silence, by the kernel's times of arrival.
+        self.silences: list[tuple[float, float]] = []
+
+    def send_datagram(self) -> None:
+        with suppress(OSError):
+            self.socket.sendto(b"", self.destination)
+
+    def receive_datagrams(self) -> None:
+        with suppress(OSError):
+            while True:
+                seconds, nanoseconds = struct.unpack("qq", self.socket.recvmsg(1, 64)[1][0][2])
+                previous, self.received_at = self.received_at, seconds + nanoseconds / 1e9
+                if previous and self.received_at - previous >= MIN_SILENCE_SECONDS:
+                    self.silences.append(
+                        (round(previous, 3), round(self.received_at - previous, 4))
+                    )
 
 
 class Prober:

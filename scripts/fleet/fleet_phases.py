@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from statistics import fmean
 
 from fleet_plan import ETCD_MEMBER_COUNT, PAUSE_SECONDS, Failure
-from fleet_results import MachineSamples, Reconfiguration, Results, compute_percentile
+from fleet_results import MachineSamples, PlayedMatch, Reconfiguration, Results, compute_percentile
 
 PHASES = ("detection", "claim", "seal and catch-up", "first output", "players' switch")
 # A later takeover from a failed host is not counted as one of that failure.
@@ -17,6 +17,18 @@ AGENT_GROUPS = ("shards", "heartbeats", "copies", "daemon")
 def format_percentiles(values: Iterable[float], *percents: float, scale: float = 1000) -> str:
     samples, precision = list(values), int(scale == 1)
     return "".join(f"{compute_percentile(samples, it) * scale:9.{precision}f}" for it in percents)
+
+
+def print_freezes(windows: list[tuple[PlayedMatch, float, float]]) -> None:
+    """Prints the longest gap of each match between its two times."""
+    reliable_windows = [it for it in windows if not it[0].has_starved_players]
+    rows = {
+        "freeze: p50, p99, maximum": windows,
+        "  without starved load machines": reliable_windows,
+    }
+    for label, selected in rows.items():
+        freezes = (match.compute_freeze(start, end) for match, start, end in selected)
+        print(f"  {label:<44}{format_percentiles(freezes, 50, 99, 100)}  of {len(selected)}")
 
 
 def print_utilization(label: str, machines: list[MachineSamples], start: float, end: float) -> None:
@@ -179,8 +191,7 @@ def print_failure(results: Results, failure: Failure) -> None:
             f"  {phase:<26}{format_percentiles(ends, 50, 90, 100)}{format_percentiles(lengths, 50, 99)}"
         )
         end = start + min(compute_percentile(ends, 90), TAKEOVER_WINDOW_SECONDS)
-    freezes = [results.matches[it.name].compute_freeze(start, it.times[-1]) for it in takeovers]
-    print(f"  {'freeze: p50, p99, maximum':<44}{format_percentiles(freezes, 50, 99, 100)}")
+    print_freezes([(results.matches[it.name], start, it.times[-1]) for it in takeovers])
     print_copies(results, failure)
     print_fleet_utilization(results, by_host, start, end)
     print_arbiter(results, start - 0.5, start + 1)
@@ -228,8 +239,7 @@ def print_restore(results: Results) -> None:
     print(f"\nrestore of etcd at {start} s")
     for machine in results.select_machines(results.plan.load_machines[:1]):
         print(f"  first listing: {machine.values.get('recovery') or 'none succeeded'}")
-    freezes = (match.compute_freeze(start, end) for match in results.matches.values())
-    print(f"  {'freeze: p50, p99, maximum':<44}{format_percentiles(freezes, 50, 99, 100)}")
+    print_freezes([(match, start, end) for match in results.matches.values()])
     for first, last in ((start + 2, start + 12), (start + 12, end - 2)):
         print_fleet_utilization(results, results.hosts, first, last)
         print_arbiter(results, first, last)
@@ -239,6 +249,7 @@ def print_phases(results: Results) -> None:
     print_operations(results)
     print("\nbefore the first fault")
     first_offset = min((it.offset_seconds for it in results.schedule.failures), default=10)
+    print_freezes([(match, 0, first_offset - 5) for match in results.matches.values()])
     print_fleet_utilization(results, results.hosts, 0, first_offset - 1)
     print_arbiter(results, 0, first_offset - 1)
     for failure in results.schedule.failures:

@@ -40,13 +40,14 @@ def print_machines(role: str, machines: list[MachineSamples], duration_seconds: 
     offsets = [machine.values["clock_offsets"] for machine in machines]
     drifts = format_percentiles((abs(last - first) for first, last in offsets), 50, 90, 100)
     print(f"  {'drift of the clock in ms':<28}{drifts}")
-    stalls = [it for machine in machines for it in machine.select_samples("stalls", 0, 1e9)]
     minutes = len(machines) * duration_seconds / 60
-    counts = [
-        f"{sum(seconds * 1000 >= limit for seconds in stalls) / minutes:.2f} of {limit} ms"
-        for limit in (10, 20, 40, 80, 160)
-    ]
-    print(f"  stalls per machine and minute: {', '.join(counts)}")
+    for kind in ("stalls", "silences"):
+        lengths = [it for machine in machines for it in machine.select_samples(kind, 0, 1e9)]
+        counts = [
+            f"{sum(seconds * 1000 >= limit for seconds in lengths) / minutes:.2f} of {limit} ms"
+            for limit in (20, 40, 80, 160, 320)
+        ]
+        print(f"  {kind} per machine and minute: {', '.join(counts)}")
     faults = [fault for machine in machines for fault in machine.values.get("faults", [])]
     delays = [actual - planned for planned, actual in faults]
     print(f"  {len(delays)} faults, at most {max(delays, default=0) * 1000:.0f} ms late")
@@ -82,7 +83,6 @@ def print_report(plan: Plan, input_directory: Path, output_directory: Path) -> i
     for machine in results.select_machines(plan.load_machines[:1]):
         if counts := machine.values.get("match_counts"):
             seconds = machine.values["listing_seconds"]
-            print(
-                f"\nmatches at the end, by state and members: {counts}; listed in {seconds:.1f} s"
-            )
+            print(f"\nmatches at the end, by state and members: {counts}")
+            print(f"  {machine.values['drift_count']} drifts; listed in {seconds:.1f} s")
     return exit_code

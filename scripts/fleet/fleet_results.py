@@ -13,6 +13,9 @@ from typing import Any
 
 from fleet_plan import Plan
 
+# A load machine from which the hypervisor steals a larger share is starved: it adds gaps of its own.
+MAX_STOLEN_SHARE = 0.25
+
 
 def compute_percentile(values: Iterable[float], percent: float) -> float:
     """Returns the value of the nearest rank, or NaN if there is none."""
@@ -76,6 +79,7 @@ class PlayedMatch:
     epoch_starts: dict[int, float]
     # The start and the end of each recorded gap between updates.
     gaps: list[tuple[float, float]]
+    has_starved_players: bool
 
     def compute_freeze(self, start: float, end: float) -> float:
         lengths = (last - first for first, last in self.gaps if first < end and last > start)
@@ -121,6 +125,9 @@ class Results:
 
         content = json.loads(gzip.decompress(path.read_bytes()))
         recording = content["recording"]
+        machine = self.machines[path.parent.name]
+        stolen_cores = machine.compute_rates(0, machine.duration_seconds)["steal"]
+        is_starved = stolen_cores > MAX_STOLEN_SHARE * machine.values["core_count"]
         for match, packed_gaps in zip(recording["matches"], content.get("packed_stalls", [])):
             timeline = match["timeline"]
             epochs = {
@@ -132,7 +139,7 @@ class Results:
                 milliseconds += delay
                 start = convert_time(milliseconds * 1_000_000)
                 gaps.append((start, start + length / 10_000))
-            self.matches[match["name"]] = PlayedMatch(epochs, gaps)
+            self.matches[match["name"]] = PlayedMatch(epochs, gaps, is_starved)
         for name, host in recording["hosts"].items() if path.name == "load-0.gz" else []:
             self.shortages[int(name.removeprefix("host-"))] = [
                 (

@@ -11,7 +11,7 @@ from contextlib import suppress
 from itertools import cycle
 from pathlib import Path
 
-from fleet_network import Prober
+from fleet_network import Beacon, Prober
 
 STALL_PROBE_SECONDS = 0.005
 MIN_STALL_SECONDS = 0.010
@@ -122,8 +122,8 @@ class Sampler:
         self.totals = totals
         self.counters.append({"time": round(now, 4)} | dict(+growth))
 
-    def sample_machine(self) -> None:
-        """Records the counters, and each late wake-up of this thread."""
+    def sample_machine(self, beacon: Beacon) -> None:
+        """Records the counters, and each late wake-up of this thread. Each wake-up sends a beacon."""
         with suppress(OSError):
             os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), -15)
         next_sample_time = 0.0
@@ -135,8 +135,10 @@ class Sampler:
             ):
                 if not is_fine:
                     self.find_threads()
+                    beacon.receive_datagrams()
                 self.sample_counters(time.time())
                 next_sample_time = now + 1
+            beacon.send_datagram()
             slept_at = time.time()
             time.sleep(STALL_PROBE_SECONDS)
             lateness = time.time() - slept_at - STALL_PROBE_SECONDS
