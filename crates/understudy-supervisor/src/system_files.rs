@@ -13,7 +13,8 @@ use understudy_protocol::ids::ContentHash;
 use crate::content_cache::copy_bytes;
 use crate::host_paths::{convert_path, open_regular_file};
 use crate::lazy_tree::{
-    CheckDepth, MAX_STATUS_THREAD_COUNT, ScanStore, TreeScan, TreeScanner, prepare_directory,
+    CheckDepth, MAX_STATUS_THREAD_COUNT, ScanStore, TreeScan, TreeScanner, TreeWatch,
+    prepare_directory,
 };
 use crate::visibility::Visibility;
 use crate::{ContentCache, HashProgress, LazyTree, Progress};
@@ -64,6 +65,9 @@ pub struct SystemFiles {
     system_paths: Option<Vec<PathBuf>>,
     hidden_paths: Vec<PathBuf>,
     store: ScanStore,
+    watch: Option<Arc<TreeWatch>>,
+    /// When the latest call of [`Self::verify_tree`] that was due began.
+    verified_at: Mutex<Instant>,
     /// Never held during I/O.
     latest: Mutex<Option<CheckedTree>>,
     /// Makes concurrent callers wait for one scan, which advances `progress`.
@@ -80,6 +84,8 @@ impl SystemFiles {
             system_paths: None,
             hidden_paths,
             store: ScanStore::new(hash_directory),
+            watch: None,
+            verified_at: Mutex::new(Instant::now()),
             latest: Mutex::default(),
             scan_lock: Mutex::default(),
             progress: Arc::default(),
@@ -91,6 +97,19 @@ impl SystemFiles {
     pub fn with_system_paths(self, system_paths: Vec<PathBuf>) -> Self {
         let store = self.store.create_sibling("system", system_paths.iter());
         Self { system_paths: Some(system_paths), store, ..self }
+    }
+
+    /// Makes the kernel report changes, so that a check compares only the files for which it cannot.
+    pub fn with_change_notifications(self) -> Self {
+        let watch = TreeWatch::create_watch().inspect_err(|error| {
+            tracing::info!(%error, "fanotify is unavailable, so each start compares all system files")
+        });
+        Self { watch: watch.ok().map(Arc::new), ..self }
+    }
+
+    /// Returns whether a thread is preparing those reports. Until it ends, each check compares all files.
+    pub fn is_adding_marks(&self) -> bool {
+        self.watch.as_ref().is_some_and(|watch| watch.is_marking())
     }
 
     /// Returns the latest known version. It does no I/O.
@@ -146,9 +165,47 @@ impl SystemFiles {
 
     /// Returns whether [`Self::refresh_tree`] has work. It uses one thread, and delays no other caller.
     pub fn has_changed_directory(&self, progress: &Progress) -> bool {
-        let scan = (self.find_latest_tree())
-            .and_then(|tree| tree.scan.confirm_mounts(&tree.visibility.plan_system_tree()));
-        !scan.is_some_and(|scan| scan.is_current(CheckDepth::Directories, 1, progress))
+        let depth = CheckDepth::Directories;
+        !self.find_mounted_scan().is_some_and(|scan| {
+            (self.watch.as_ref())
+                .and_then(|watch| watch.check_unmarked_entries(&scan, depth, 1, progress))
+                .unwrap_or_else(|| scan.is_current(depth, 1, progress))
+        })
+    }
+
+    /// Compares all files with those of the host, whatever the kernel has reported, unless it has done so within
+    /// `interval`. It uses one thread, and delays other callers only if it finds a change.
+    pub fn verify_tree(&self, interval: Duration, progress: &Progress) -> io::Result<()> {
+        let started_at = Instant::now();
+        if started_at.saturating_duration_since(*lock_mutex(&self.verified_at)) < interval {
+            // The start of an agent compares only the directories.
+            return self.capture_tree(Duration::MAX, progress, &mut |_| {}).map(drop);
+        }
+        let is_current = self.find_mounted_scan().is_some_and(|scan| {
+            let is_current = scan.is_current(CheckDepth::Files, 1, progress);
+            self.watch.iter().for_each(|it| it.record_comparison(&scan, started_at, is_current));
+            is_current
+        });
+        // This also finds a system path that has come to exist.
+        let depth = if is_current { CheckDepth::Directories } else { CheckDepth::Files };
+        self.check_tree(depth, Duration::ZERO, progress, &mut |_| {})?;
+        *lock_mutex(&self.verified_at) = started_at;
+        Ok(())
+    }
+
+    /// Returns the latest scan, unless one of its mounts has been replaced.
+    fn find_mounted_scan(&self) -> Option<Arc<TreeScan>> {
+        let tree = self.find_latest_tree()?;
+        tree.scan.confirm_mounts(&tree.visibility.plan_system_tree())
+    }
+
+    /// Records that a match uses `content`, which may be a system file. It does no I/O.
+    pub fn record_use(&self, content: &ContentReference) {
+        if let Some((watch, tree)) = self.watch.as_ref().zip(self.find_latest_tree())
+            && tree.scan.find_file(content).is_some()
+        {
+            watch.record_use(content);
+        }
     }
 
     /// See [`Visibility::for_system`].
@@ -177,7 +234,10 @@ impl SystemFiles {
         let current =
             previous.as_ref().and_then(|scan| scan.confirm_mounts(&plan)).filter(|scan| {
                 scan.details.scope == visibility.hash_scope(&plan)
-                    && scan.is_current(depth, MAX_STATUS_THREAD_COUNT, &self.progress)
+                    && match &self.watch {
+                        Some(watch) => watch.check_scan(scan, depth, &self.progress),
+                        None => scan.is_current(depth, MAX_STATUS_THREAD_COUNT, &self.progress),
+                    }
             });
         let (scan, files_checked_at) = match current {
             Some(scan) if depth == CheckDepth::Directories => (scan, checked_at),
@@ -247,6 +307,7 @@ impl SystemFiles {
         cache: &ContentCache,
         progress: &Progress,
     ) -> io::Result<bool> {
+        self.record_use(content);
         let is_imported = cache.import_original(content, progress)?;
         let latest = self.find_latest_tree().filter(|_| !is_imported);
         if let Some(latest) = latest

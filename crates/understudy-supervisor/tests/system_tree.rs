@@ -16,7 +16,7 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::{
     ContentCache, HostFiles, LazyFiles, LazyTree, Progress, SystemFiles, SystemTree,
 };
-use understudy_testing::{enter_wrapper, expect_success};
+use understudy_testing::{enter_wrapper, expect_success, wait_until};
 
 /// A scan trusts the version of a file only if that is older than 2 s.
 const SETTLING_TIME: Duration = Duration::from_millis(2_100);
@@ -63,6 +63,7 @@ impl Machine {
         let hidden_paths = vec![self.get_path("usr/lib/state")];
         SystemFiles::new(hidden_paths, Some(&self.directory.path().join("hashes")))
             .with_system_paths(vec![self.get_path("usr/lib")])
+            .with_change_notifications()
     }
 
     /// Returns what a match with `tree` reads from `name` on this machine, or the errno.
@@ -162,6 +163,137 @@ fn an_upgrade_changes_the_tree_of_the_next_match_only() {
                 expected
             );
         }
+    }
+}
+
+/// Scans the files, and compares them until they have marks.
+fn add_marks(agent: &SystemFiles) -> Arc<SystemTree> {
+    let [.., tree] = [(); 3].map(|()| capture_tree(agent));
+    wait_until(|| !agent.is_adding_marks(), Duration::from_secs(60));
+    tree
+}
+
+fn start_watching_agent(machine: &Machine) -> (SystemFiles, Arc<SystemTree>) {
+    let agent = machine.start_agent();
+    let tree = add_marks(&agent);
+    (agent, tree)
+}
+
+#[test]
+fn each_kind_of_change_reaches_the_next_match_of_a_watching_agent() {
+    fn rename(machine: &Machine, old_name: &str, new_name: &str) {
+        fs::rename(machine.get_path(old_name), machine.get_path(new_name)).unwrap();
+    }
+    const NAME: &str = "usr/lib/deep/file";
+    let changes: [fn(&Machine); 7] = [
+        |it| drop(it.write_file(NAME, "b")),
+        |it| {
+            fs::hard_link(it.get_path(NAME), it.get_path("new-link")).unwrap();
+            fs::write(it.get_path("new-link"), "b").unwrap();
+        },
+        |it| fs::write(it.get_path("old-link"), "b").unwrap(),
+        |it| {
+            let file = File::options().read(true).write(true).open(it.get_path(NAME)).unwrap();
+            // SAFETY: Only this test writes to the file, and nothing truncates it.
+            unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap().copy_from_slice(b"b");
+        },
+        |it| rename(it, "next/lib/deep/file", NAME),
+        |it| {
+            rename(it, "usr/lib/deep", "previous");
+            rename(it, "next/lib/deep", "usr/lib/deep");
+        },
+        |it| {
+            rename(it, "usr", "previous");
+            rename(it, "next", "usr");
+        },
+    ];
+    let machines = changes.map(|_| Machine::new(env!("CARGO_TARGET_TMPDIR")));
+    for machine in &machines {
+        machine.write_file(NAME, "a");
+        machine.write_file("next/lib/deep/file", "b");
+    }
+    fs::hard_link(machines[2].get_path(NAME), machines[2].get_path("old-link")).unwrap();
+    std::thread::sleep(SETTLING_TIME);
+    let agents = machines.each_ref().map(start_watching_agent);
+    for (index, (machine, (agent, _))) in machines.iter().zip(&agents).enumerate() {
+        changes[index](machine);
+        assert_eq!(machine.read_file(agent, &capture_tree(agent), NAME), Ok("b".into()), "{index}");
+    }
+
+    // The inodes of the new trees get marks too.
+    std::thread::sleep(SETTLING_TIME);
+    for (index, (machine, (agent, _))) in machines.iter().zip(&agents).enumerate() {
+        add_marks(agent);
+        machine.write_file("usr/lib/deep/added", "c");
+        let content = machine.read_file(agent, &capture_tree(agent), "usr/lib/deep/added");
+        assert_eq!(content, Ok("c".into()), "{index}");
+    }
+}
+
+#[test]
+fn a_store_to_an_open_mapping_is_found_at_once_in_a_used_file_and_by_the_verification_in_any() {
+    let machines = [(); 2].map(|()| Machine::new(env!("CARGO_TARGET_TMPDIR")));
+    let mut mappings = machines.each_ref().map(|machine| {
+        // SAFETY: Only this test writes to the file, and nothing truncates it.
+        unsafe { memmap2::MmapMut::map_mut(&machine.write_file("usr/lib/rules", "a")) }.unwrap()
+    });
+    std::thread::sleep(SETTLING_TIME);
+    for (is_used, (machine, mapping)) in
+        [true, false].into_iter().zip(machines.iter().zip(&mut mappings))
+    {
+        let (agent, tree) = start_watching_agent(machine);
+        if is_used {
+            assert_eq!(machine.read_file(&agent, &tree, "usr/lib/rules").unwrap(), "a");
+        }
+        mapping.copy_from_slice(b"b");
+        if !is_used {
+            agent.verify_tree(Duration::ZERO, &Progress::default()).unwrap();
+        }
+        let content = machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules");
+        assert_eq!(content, Ok("b".into()), "is_used={is_used}");
+    }
+}
+
+#[test]
+fn a_write_to_a_layer_below_an_overlay_reaches_the_next_match() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let machine = Machine::new("/dev/shm");
+    machine.write_file("lower/rules", "a");
+    machine.write_file("lowest/other", "");
+    let [lower, lowest] = ["lower", "lowest"].map(|name| machine.get_path(name));
+    let options = format!("lowerdir={}:{}", lower.display(), lowest.display());
+    let path = machine.get_path("usr/lib");
+    expect_success(
+        Command::new("mount").args(["-t", "overlay", "overlay", "-o", &options]).arg(&path),
+    );
+    std::thread::sleep(SETTLING_TIME);
+    let (agent, _) = start_watching_agent(&machine);
+    machine.write_file("lower/rules", "b");
+    assert_eq!(machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules").unwrap(), "b");
+    expect_success(Command::new("umount").arg(&path));
+}
+
+#[test]
+fn files_beyond_the_quota_of_marks_are_compared() {
+    if !enter_wrapper(&["unshare", "--map-root-user"]) {
+        return;
+    }
+    fs::write("/proc/sys/user/max_fanotify_marks", "3").unwrap();
+    let machines = [0, 1, 2].map(|_| Machine::new("/dev/shm"));
+    let get_name = |index| format!("usr/lib/{index}/file");
+    for machine in &machines {
+        (0..machines.len()).for_each(|index| drop(machine.write_file(&get_name(index), "a")));
+    }
+    std::thread::sleep(SETTLING_TIME);
+    for (index, machine) in machines.iter().enumerate() {
+        let (agent, _) = start_watching_agent(machine);
+        machine.write_file(&get_name(index), "b");
+        assert_eq!(
+            machine.read_file(&agent, &capture_tree(&agent), &get_name(index)).unwrap(),
+            "b"
+        );
     }
 }
 

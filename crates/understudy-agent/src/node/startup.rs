@@ -67,7 +67,8 @@ fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
 /// Returns the system files once they are hashed, so that no match waits for that.
 fn hash_system_files(config: &AgentConfig) -> std::io::Result<SystemFiles> {
     let hash_directory = find_hash_directory(Some(config.state_directory.join("hashes")));
-    let mut system_files = SystemFiles::new(list_hidden_paths(config), hash_directory.as_deref());
+    let mut system_files = SystemFiles::new(list_hidden_paths(config), hash_directory.as_deref())
+        .with_change_notifications();
     if let Some(paths) = &config.system_paths {
         system_files = system_files.with_system_paths(paths.clone());
     }

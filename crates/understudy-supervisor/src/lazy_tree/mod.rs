@@ -1,8 +1,10 @@
 //! Trees whose index is fixed in advance, and whose files a host loads when a match opens them.
 
+mod notifications;
 mod scan;
 mod status;
 mod store;
+mod watch;
 
 use std::io;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ pub use self::scan::HashProgress;
 pub(crate) use self::scan::TreeScanner;
 pub(crate) use self::status::{CheckDepth, MAX_STATUS_THREAD_COUNT, TreeScan};
 pub(crate) use self::store::{ScanStore, prepare_directory};
+pub(crate) use self::watch::TreeWatch;
 use crate::{ContentCache, Progress};
 
 /// The index of a lazy tree. Its root is `/`.
