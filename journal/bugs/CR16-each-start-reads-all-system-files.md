@@ -1,0 +1,41 @@
+# CR16, ST1: each start read the status of all system files
+
+**Found by** a review of the code, and measured by an independent test, both by models. With 157,000 system files a start cost the agents 1.3 to 1.6 s of CPU time, against 50 ms with none.
+On 40 VMs, 34 starts a second thus asked for a quarter of all cores.
+
+**Cause.** Each of the four hosts compared every file with its tree, one host after another. That was also most of the 0.4 to 0.6 s of ST1, which had been blamed on the certification of the copies.
+
+**Fix.** A comparison stays valid until the kernel reports a change (`lazy_tree/watch.rs`). Each inode gets a fanotify mark before its status is read, and the kernel queues an event before the
+syscall returns, so an empty queue proves as much as a new comparison. Any event causes a full comparison, as before. The mounts, the resolved system paths and all without a mark are still compared at each check.
+
+## What the kernel reports
+
+Tried on Linux 7.3 with a mark on each inode, and compared with inotify(7).
+
+| Change | Event | Otherwise found by |
+|---|---|---|
+| Write, truncation, allocation, mode, times, rename, removal, new name | Yes | |
+| A new hard link outside the tree, and a write through it | Yes, but only for a mark on the file itself | |
+| A store to a shared mapping | When the mapping ends | Each check, if a match has used the file on this host. Otherwise the hash at its load, or the comparison every 5 minutes |
+| A write to a layer below an overlay | No, although it is visible | Only seven local file systems get marks |
+| A mount or an unmount | No | The unique mount ids. Linux 6.7 lacks them, and gets no marks |
+| A rename of an ancestor, such as `/usr` | None for `/usr/lib` | The ancestors and their direct entries are compared. My first version missed this, and the test showed it |
+
+The third row is the one loss. A file that no match has used, and that a process changes through a mapping which it keeps, is noticed up to 330 s late. A match that starts meanwhile gets the
+old version from another host, or `ESTALE`. A status misses further stores to a dirty page too, so the earlier check was not exact for such a file either.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Accept a comparison that is some seconds old | It brings back [WR1](WR1-edit-in-place.md). A host of the full fleet sees a start every 3 s, so it would also need to be about a minute |
+| A mark on each of the 18,000 directories | It misses a write through a new hard link |
+| inotify | Its quota is shared with editors and systemd, and is about 130,000 with 16 GiB. Few programs use that of fanotify, and root has none |
+| One mark on the file system | It needs `CAP_SYS_ADMIN`, and reports the agent's own writes |
+| Add the marks within a check, on its eight threads | Built first. The kernel has one lock for a group, so the first start took 2 s and 12 s of CPU time |
+| **Add them on one background thread, after two comparisons in a row have found no change** | Chosen. An agent with one start, and a tree that changes between all starts, pay nothing |
+
+**Cost.** The marks take 1 s of CPU time once for each version of the tree, keep about 1 KiB of kernel memory for each inode, and add 0.1 s to the exit of the agent. The comparison every 5 minutes now uses one thread instead of eight.
+
+**Tests.** `a_check_without_events_compares_only_the_ancestors_of_the_system_paths`, `each_kind_of_change_reaches_the_next_match_of_a_watching_agent`, `files_beyond_the_quota_of_marks_are_compared`,
+`a_write_to_a_layer_below_an_overlay_reaches_the_next_match` and `a_store_to_an_open_mapping_is_found_at_once_in_a_used_file_and_by_the_verification_in_any`.
