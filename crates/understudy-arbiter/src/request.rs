@@ -146,6 +146,8 @@ pub(crate) enum Selection {
     Count,
     /// The first `limit` entries whose revision exceeds `changed_since`. `limit` is not 0.
     Entries { limit: u32, changed_since: Revision },
+    /// The first `limit` entries. A store may omit their values. `limit` is not 0.
+    Keys { limit: u32 },
 }
 
 /// The result of a [`Scan`].

@@ -186,12 +186,16 @@ fn apply_write(
 fn scan_keys(connection: &Connection, scan: &Scan) -> rusqlite::Result<ScanResult> {
     let mut result =
         ScanResult { revision: read_store_revision(connection)?, ..Default::default() };
-    let Selection::Entries { limit, changed_since } = scan.selection else {
-        result.key_count = connection
-            .prepare_cached("SELECT count(*) FROM entries WHERE key >= ? AND key < ?")?
-            .query_row([&scan.start, &scan.end], |row| row.get::<_, i64>(0))?
-            as u64;
-        return Ok(result);
+    let (limit, changed_since) = match scan.selection {
+        Selection::Entries { limit, changed_since } => (limit, changed_since),
+        Selection::Keys { limit } => (limit, Revision(0)),
+        Selection::Count => {
+            result.key_count = connection
+                .prepare_cached("SELECT count(*) FROM entries WHERE key >= ? AND key < ?")?
+                .query_row([&scan.start, &scan.end], |row| row.get::<_, i64>(0))?
+                as u64;
+            return Ok(result);
+        }
     };
     let mut statement = connection.prepare_cached(
         "SELECT key, value, revision FROM entries

@@ -136,6 +136,7 @@ impl EtcdClient {
         };
         match scan.selection {
             Selection::Count => request.count_only = true,
+            Selection::Keys { limit } => (request.limit, request.keys_only) = (limit.into(), true),
             Selection::Entries { limit, changed_since } => {
                 request.limit = limit.into();
                 // With a revision filter, etcd reads the whole range before it applies the limit.

@@ -46,6 +46,8 @@ pub(super) struct RangeRequest {
     pub limit: i64,
     #[prost(bool, tag = "7")]
     pub serializable: bool,
+    #[prost(bool, tag = "8")]
+    pub keys_only: bool,
     #[prost(bool, tag = "9")]
     pub count_only: bool,
     #[prost(int64, tag = "10")]

@@ -13,12 +13,16 @@ use understudy_protocol::records::{MatchRecord, StoredRecord};
 
 use crate::client::{Arbiter, Versioned, decode_entry};
 use crate::error::ArbiterError;
-use crate::request::{PROBE_KEY, Scan, Selection};
+use crate::request::{Entry, PROBE_KEY, Scan, ScanResult, Selection};
 use crate::shards::{decode_pointer, encode_pointer, split_revision};
 use crate::store::{Call, Queue};
 
-/// The keys of a page are compared concurrently, in about four batches.
-const PAGE_ENTRY_COUNT: u32 = 500;
+/// The bounds on the keys of the added shard and on the entries of shard 0 that one page compares.
+const PAGE_KEY_COUNT: u32 = 4096;
+const PAGE_ROOT_ENTRY_COUNT: u32 = 8192;
+
+/// The bound on the pointers that one page restores, concurrently and in about eight batches.
+const PAGE_REPAIR_COUNT: usize = 500;
 
 /// A scan whose position has not changed for this long has failed.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -110,14 +114,23 @@ impl Arbiter {
     ) -> Result<Option<String>, ArbiterError> {
         let store = self.shards.get_store(Call::new(Queue::Background), shard_index).await?;
         tokio::join!(store.yield_to_claims(), self.shards.root.yield_to_claims());
-        let selection = Selection::Entries { limit: PAGE_ENTRY_COUNT, changed_since: Revision(0) };
+        let selection = Selection::Keys { limit: PAGE_KEY_COUNT };
         let page = store
             .scan_keys(Scan::create_for_prefix(MatchRecord::KEY_PREFIX, start, selection))
             .await?;
-        let names = page.entries.iter().map(|entry| &entry.key[MatchRecord::KEY_PREFIX.len()..]);
+        let Some((first, last)) = page.entries.first().zip(page.entries.last()) else {
+            return Ok(None);
+        };
+        let selection =
+            Selection::Entries { limit: PAGE_ROOT_ENTRY_COUNT, changed_since: Revision(0) };
+        let end = format!("{}\0", last.key);
+        let scan = Scan { start: first.key.clone(), end: end.clone(), selection };
+        let root_page = self.shards.root.scan_keys(scan).await?;
+        let (keys, next_key) = find_missing_pointers(shard_index, &page.entries, &root_page);
+        let names = keys.iter().map(|key| &key[MatchRecord::KEY_PREFIX.len()..]);
         try_join_all(Vec::from_iter(names.map(|name| self.restore_pointer(shard_index, name))))
             .await?;
-        Ok(page.entries.last().filter(|_| page.has_more).map(|last| format!("{}\0", last.key)))
+        Ok(next_key.map(str::to_owned).or(page.has_more.then_some(end)))
     }
 
     /// Makes the match `name` of an added shard visible. If another shard has that name too, which only a restore
@@ -166,11 +179,70 @@ impl Arbiter {
     }
 }
 
+/// Returns the keys of `entries` for which `root_page` has no pointer to their shard, and the first key that is not
+/// compared. `root_page` begins at the first of `entries`.
+fn find_missing_pointers<'a>(
+    shard_index: u8,
+    entries: &'a [Entry],
+    root_page: &ScanResult,
+) -> (Vec<&'a str>, Option<&'a str>) {
+    let last_root_entry = root_page.entries.last().filter(|_| root_page.has_more);
+    let mut keys = Vec::new();
+    for Entry { key, .. } in entries {
+        if keys.len() == PAGE_REPAIR_COUNT || last_root_entry.is_some_and(|last| *key > last.key) {
+            return (keys, Some(key));
+        }
+        let index = root_page.entries.binary_search_by(|it| it.key.cmp(key));
+        if index.ok().and_then(|it| decode_pointer(&root_page.entries[it])) != Some(shard_index) {
+            keys.push(key.as_str());
+        }
+    }
+    (keys, None)
+}
+
 /// If all agents have restarted with the restore, a record of a removed match can be active.
 fn should_replace_visible_record(hidden: &MatchRecord, visible: &MatchRecord) -> bool {
     match (hidden.is_active(), visible.is_active()) {
         (true, false) if visible.is_unverified => true,
         (false, true) if hidden.is_unverified => false,
         _ => hidden.descriptor.created_at > visible.descriptor.created_at,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_entry(key: &str, value: Vec<u8>) -> Entry {
+        Entry { key: key.into(), value, revision: Revision(1), predates_loss: false }
+    }
+
+    #[test]
+    fn compares_only_the_keys_that_the_page_of_the_root_covers() {
+        let entries = ["a", "b", "c", "d", "f"].map(|key| create_entry(key, Vec::new()));
+        let root_entries =
+            [("a", encode_pointer(1)), ("c", encode_pointer(2)), ("d", b"{}".into())];
+        let root_entries = root_entries.map(|(key, value)| create_entry(key, value)).into();
+        let mut root_page = ScanResult { entries: root_entries, ..ScanResult::default() };
+        assert_eq!(
+            find_missing_pointers(1, &entries, &root_page),
+            (vec!["b", "c", "d", "f"], None)
+        );
+        root_page.has_more = true;
+        assert_eq!(
+            find_missing_pointers(1, &entries, &root_page),
+            (vec!["b", "c", "d"], Some("f"))
+        );
+    }
+
+    #[test]
+    fn a_page_ends_before_the_first_repair_beyond_its_bound() {
+        let keys = (0..2 * PAGE_REPAIR_COUNT).map(|index| format!("{index:04}"));
+        let entries = Vec::from_iter(keys.map(|key| create_entry(&key, Vec::new())));
+        let (keys, next_key) = find_missing_pointers(1, &entries, &ScanResult::default());
+        assert_eq!(
+            (keys.len(), next_key),
+            (PAGE_REPAIR_COUNT, Some(&*entries[PAGE_REPAIR_COUNT].key))
+        );
     }
 }
