@@ -173,21 +173,23 @@ async fn report_matches(
             state.roster_names.lock().extend(root_names);
         }
     };
-    tokio::join!(restore_shard, restore_members(state, arbiter, shard_index));
+    tokio::join!(restore_shard, restore_members(state, arbiter, recovery));
     let copies = restore_copies(state, arbiter, shard_index).await;
     retry_step("report to the arbiter", || recovery.write_report(&state.host_name)).await;
     copies
 }
 
 /// Returns once the shard shows the match of each member on this host. The members write the records themselves.
-async fn restore_members(state: &ApiState, arbiter: &Arbiter, shard_index: u8) {
+async fn restore_members(state: &ApiState, arbiter: &Arbiter, recovery: &Recovery) {
+    let (shard_index, loss_revision) = (recovery.get_shard_index(), recovery.get_revision());
     let (mut reported_ids, mut backoff) = (HashSet::new(), Backoff::new());
-    state.node.verify_shard_records(shard_index).await;
+    state.node.verify_shard_records(shard_index, loss_revision).await;
     loop {
         backoff.wait_for_retry().await;
         let mut members = state.node.list_member_records().await;
         members.retain(|it| {
             it.record.descriptor.arbiter_shard == shard_index
+                && it.revision.is_none_or(|revision| revision <= loss_revision)
                 && !reported_ids.contains(&it.record.descriptor.id)
         });
         let checks = Vec::from_iter(members.iter().map(|it| async {
@@ -227,10 +229,14 @@ async fn restore_copies(
         .map(|copy| async move { (state.load_saved_record(&copy).await, copy) });
     let loaded: Vec<_> = loads.buffer_unordered(MAX_CONCURRENT_READ_COUNT).collect().await;
     let (mut pending, mut changed_copies) = (Vec::new(), Vec::new());
+    let members = state.node.list_member_records().await;
+    let member_ids = HashSet::<_>::from_iter(members.iter().map(|it| it.record.descriptor.id));
     for (saved, copy) in loaded {
         match saved {
             Some(saved) if saved.record.descriptor.arbiter_shard != shard_index => {}
             Some(saved) => pending.push((saved, copy)),
+            // A member requests the reconciler itself, for a gap and at its end.
+            None if member_ids.contains(&copy.get_id()) => {}
             None => changed_copies.push(copy),
         }
     }

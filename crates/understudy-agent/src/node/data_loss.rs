@@ -15,6 +15,11 @@ use crate::mailbox::{SlotView, collect_from_replicas};
 /// The time between the reads of the replicas of a host.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(2);
 
+/// The time that the primaries get to restore their records, for each member on this host. A follower that has
+/// learned the restored record from its primary neither reads nor offers it.
+const FOLLOWER_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+const MAX_FOLLOWER_DELAY: Duration = Duration::from_secs(3);
+
 const MAX_CONCURRENT_POINTER_COUNT: usize = 256;
 
 /// The latest record that a member knows.
@@ -22,8 +27,12 @@ pub(crate) struct MemberRecord {
     pub record: MatchRecord,
     /// Its revision, unless the arbiter has lost it.
     pub revision: Option<Revision>,
-    /// Whether it is the primary, or may have to replace that.
     is_responsible: bool,
+}
+
+/// Returns whether `replica` is the primary, or may have to replace that.
+fn is_responsible(replica: &Replica) -> bool {
+    replica.get_role() == Role::Primary || !replica.is_protected()
 }
 
 impl Node {
@@ -43,7 +52,7 @@ impl Node {
             if known_revisions.get(&record.descriptor.id) == Some(&replica.get_known_revision()) {
                 return Some(Err(record.descriptor.id));
             }
-            let is_responsible = replica.get_role() == Role::Primary || !replica.is_protected();
+            let is_responsible = is_responsible(replica);
             let revision = (!replica.is_record_lost()).then(|| replica.get_known_revision());
             Some(Ok(MemberRecord { record: record.clone(), revision, is_responsible }))
         };
@@ -58,10 +67,18 @@ impl Node {
         (changed_records, unchanged_ids)
     }
 
-    /// Makes each replica of a shard read its record, and restore it if it is lost.
-    pub(crate) async fn verify_shard_records(&self, shard_index: u8) {
-        let is_selected = move |it: &Replica| it.get_descriptor().arbiter_shard == shard_index;
-        self.verify_records(is_selected, VERIFICATION_INTERVAL).await;
+    /// Makes each replica of a shard read its record and restore it, unless it knows a revision after
+    /// `loss_revision`. The followers of a working primary are last.
+    pub(crate) async fn verify_shard_records(&self, shard_index: u8, loss_revision: Revision) {
+        let is_outdated = move |it: &Replica| {
+            it.get_descriptor().arbiter_shard == shard_index
+                && it.get_known_revision() <= loss_revision
+        };
+        let is_first = move |it: &Replica| is_outdated(it) && is_responsible(it);
+        self.verify_records(is_first, VERIFICATION_INTERVAL).await;
+        let member_count = self.list_member_records().await.len() as u32;
+        tokio::time::sleep(MAX_FOLLOWER_DELAY.min(FOLLOWER_DELAY_PER_MEMBER * member_count)).await;
+        self.verify_records(is_outdated, VERIFICATION_INTERVAL).await;
     }
 
     /// Makes shard 0 point to the running matches of other shards, so that players find them at once. The scan
