@@ -10,6 +10,7 @@ use understudy_arbiter::ListOptions;
 use understudy_core::detector::PeerHealth;
 use understudy_matchmaking::Observation;
 use understudy_operator::api::MatchState;
+use understudy_protocol::ids::AgentId;
 
 use super::ApiState;
 use super::error::ApiResult;
@@ -20,6 +21,9 @@ use super::summary::derive_state;
 /// How often one agent of each compatibility class scans the matches while a host is down.
 const LOSS_SCAN_INTERVAL: Duration = Duration::from_secs(30);
 
+/// The bound on the intervals between two scans while the hosts do not change and no match is lost.
+const MAX_SCAN_INTERVAL_COUNT: u32 = 16;
+
 /// The delay after a failed scan doubles between these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -27,6 +31,28 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How long an agent waits for the scan of another one, before it scans too.
 const SCAN_TIMEOUT_PER_HOST: Duration = Duration::from_millis(100);
 const MIN_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Spaces out the periodic scans, each of which reads all matches. Only a change of the hosts makes a match lost, and
+/// a large fleet always has one that is down.
+#[derive(Default)]
+struct ScanBackoff {
+    /// Each agent, and whether it has failed.
+    agents: Vec<(AgentId, bool)>,
+    /// The intervals since `agents` has changed, or a scan has left work.
+    interval_count: u32,
+}
+
+impl ScanBackoff {
+    /// Ends one `LOSS_SCAN_INTERVAL`, and returns whether a scan is due.
+    fn finish_interval(&mut self, agents: Vec<(AgentId, bool)>, has_pending_work: bool) -> bool {
+        if has_pending_work || agents != self.agents {
+            (self.agents, self.interval_count) = (agents, 0);
+        }
+        self.interval_count = self.interval_count.wrapping_add(1);
+        self.interval_count.is_power_of_two()
+            || self.interval_count.is_multiple_of(MAX_SCAN_INTERVAL_COUNT)
+    }
+}
 
 impl ApiState {
     /// Notes that an agent has been replaced or removed, which may be the last one that could continue a match.
@@ -95,9 +121,17 @@ async fn scan_matches(state: &Arc<ApiState>) -> ApiResult<usize> {
 }
 
 async fn count_unrecorded_losses(state: &Arc<ApiState>) {
+    let (mut backoff, mut is_settled) = (ScanBackoff::default(), false);
     loop {
         tokio::time::sleep(LOSS_SCAN_INTERVAL).await;
-        match if state.should_scan_matches() { scan_matches(state).await } else { Ok(0) } {
+        let hosts = state.node.get_membership().list_hosts().into_iter();
+        let agents = hosts.map(|it| (it.record.identity.agent, it.health == PeerHealth::Failed));
+        let has_pending_work = !is_settled || state.has_restored_records.load(Ordering::Relaxed);
+        let is_due = backoff.finish_interval(agents.collect(), has_pending_work);
+        let result =
+            if is_due && state.should_scan_matches() { scan_matches(state).await } else { Ok(0) };
+        is_settled = matches!(result, Ok(0));
+        match result {
             Ok(match_count) => state.metrics.set_unrecorded_losses(match_count),
             Err(error) => tracing::warn!(error = %error.0, "cannot count the lost matches"),
         }
@@ -141,5 +175,23 @@ async fn serve_requests(state: &Arc<ApiState>) {
             tokio::time::sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(2 * delay);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scans_back_off_until_a_host_changes_or_work_is_pending() {
+        let mut backoff = ScanBackoff::default();
+        let mut list_due_intervals = |has_failed, has_pending_work, interval_count| {
+            let agents = vec![(AgentId(1), true), (AgentId(2), has_failed)];
+            let is_due = |_: &u32| backoff.finish_interval(agents.clone(), has_pending_work);
+            Vec::from_iter((1..=interval_count).filter(is_due))
+        };
+        assert_eq!(list_due_intervals(false, false, 50), [1, 2, 4, 8, 16, 32, 48]);
+        assert_eq!(list_due_intervals(true, false, 5), [1, 2, 4]);
+        assert_eq!(list_due_intervals(true, true, 3), [1, 2, 3]);
     }
 }
