@@ -23,7 +23,7 @@ mod store;
 mod tombstones;
 mod transaction;
 
-pub use availability::ANSWER_VALIDITY;
+pub use availability::{ANSWER_VALIDITY, ShardUsage};
 pub use builtin::{ServeError, serve_builtin};
 pub use client::{Arbiter, MAX_NAME_BYTES, MAX_RECORD_BYTES, Versioned};
 pub use error::ArbiterError;

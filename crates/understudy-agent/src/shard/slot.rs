@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
+use understudy_arbiter::ShardUsage;
 use understudy_core::replica::{
     Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, StartFailure,
 };
@@ -71,6 +72,7 @@ pub(super) struct Slot {
     /// When the start, which is still unanswered, first saw the record.
     protected_at: Option<HostTime>,
     gateway_search: GatewaySearch,
+    _shard_usage: ShardUsage,
     pub(super) sdk_mirror: SdkMirror,
     expected_claim: Option<ExpectedClaim>,
     /// In the order of `Replica::list_watched_hosts`, which bounds the length.
@@ -103,6 +105,7 @@ impl Slot {
         replica.set_member_limit(host.get_member_limit());
         hosted.process.steps.set_memory_limit(replica.get_program().memory_limit_bytes);
         Self {
+            _shard_usage: host.arbiter.register_shard_usage(replica.get_descriptor().arbiter_shard),
             replica,
             hosted: Some(hosted),
             removal_waiters: Vec::new(),

@@ -15,7 +15,7 @@ pub use self::directory::CreationCondition;
 pub(crate) use self::directory::{Creation, decode_pointer, encode_pointer};
 use self::table::{KnownShards, ShardTable, read_root_id};
 use crate::ArbiterConfig;
-use crate::availability::Availability;
+use crate::availability::{Availability, ShardUsage};
 use crate::client::Arbiter;
 use crate::content::{Content, ContentTracker};
 use crate::error::ArbiterError;
@@ -198,8 +198,14 @@ impl Arbiter {
         self.shards.count_shards()
     }
 
-    /// Returns whether a shard has answered with a quorum within [`crate::ANSWER_VALIDITY`]. It takes no
-    /// lock. [`Self::monitor_shards`] keeps it current while there are no other calls.
+    /// Makes [`Self::is_answering`] follow a shard closely from its next answer on, until the result is dropped.
+    pub fn register_shard_usage(&self, shard_index: u8) -> ShardUsage {
+        ShardUsage::new(self.shards.availabilities.get(usize::from(shard_index)).cloned())
+    }
+
+    /// Returns whether a shard has answered with a quorum within [`crate::ANSWER_VALIDITY`], or up to 1 s earlier
+    /// if it has no [`ShardUsage`]. It takes no lock. [`Self::monitor_shards`] keeps it current while there are no
+    /// other calls.
     pub fn is_answering(&self, shard_index: u8) -> bool {
         let availability = self.shards.availabilities.get(usize::from(shard_index));
         availability.is_some_and(|availability| !availability.get_remaining_validity().is_zero())
@@ -243,6 +249,10 @@ impl Arbiter {
     pub fn set_host_count(&self, host_count: usize) {
         let stores = self.shards.stores.borrow();
         let client_count = host_count.div_ceil(stores.len());
+        // Each host needs the only shard for any match that it receives.
+        if stores.len() > 1 {
+            self.shards.availabilities.iter().for_each(|it| it.set_host_count(host_count));
+        }
         // The root has the statuses of all matches.
         for (index, store) in stores.iter().enumerate() {
             store.set_client_counts(

@@ -20,7 +20,7 @@ use twox_hash::XxHash3_64;
 use understudy_protocol::ids::Revision;
 
 use crate::ArbiterConfig;
-use crate::availability::Availability;
+use crate::availability::{ANSWER_VALIDITY, Availability};
 use crate::backend::Backend;
 use crate::batcher::{Batcher, Pace};
 use crate::content::{Content, ContentTracker, GuardedBackend};
@@ -178,7 +178,8 @@ impl Store {
         loop {
             let jitter = Duration::from_millis(fastrand::u64(1..=MAX_PROBE_JITTER_MILLISECONDS));
             let validity = self.availability.get_remaining_validity();
-            sleep(validity.saturating_sub(PROBE_LEAD_TIME) + jitter).await;
+            // A later answer can have a shorter validity.
+            sleep(validity.min(ANSWER_VALIDITY).saturating_sub(PROBE_LEAD_TIME) + jitter).await;
             // The answer to a claim in flight serves as well.
             self.yield_to_claims().await;
             if self.availability.get_remaining_validity() > PROBE_LEAD_TIME {
