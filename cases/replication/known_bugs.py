@@ -1,12 +1,9 @@
-"""Reproduces the open bugs of copies and migrations: known_bugs.py BL1|BL2|BO14|BQ2|BQ3|BQ4 [--control]."""
+"""Reproduces the open bugs of copies and migrations: known_bugs.py BO14|BQ3|BQ4 [--control]."""
 
 import concurrent.futures
-import contextlib
 import json
-import os
 import pathlib
 import random
-import signal
 import subprocess
 import sys
 import time
@@ -35,54 +32,6 @@ def limit_links_to_1_gbit(fleet):
         )
 
 
-def partition_members(fleet):
-    """Cuts the links between host-1 and host-2 until each has taken over, and returns them. --control cuts none."""
-    if IS_CONTROL:
-        return []
-    links = fleet.list_links("host-1", ["host-2"])
-    fleet.change_links(links, 1)
-    assert wait_until(lambda: fleet.get_match("duel")["epoch"] >= 3, 10, 0.01), (
-        "the members did not depose each other within 10 s"
-    )
-    time.sleep(0.05)
-    return links
-
-
-def start_pair(fleet, memory_mib):
-    options = ["--copies", 2, "--primary-host", "host-1", "--backup-host", "host-2"]
-    fleet.start_match("duel", *options, memory_mib=memory_mib)
-    player = connect_player(fleet, "duel")
-    time.sleep(1)
-    return player
-
-
-def run_bl1(directory):
-    """A match resumes within 3 s of a crash. Trigger: two members of 384 MiB have just deposed each other in a partition."""
-    fleet = start_fleet(directory, 3)
-    player = start_pair(fleet, 384)
-    links = partition_members(fleet)
-    fleet.signal_node("host-1", signal.SIGSTOP)
-    crashed_at = time.time()
-    fleet.change_links(links, -1)
-    wait_until(lambda: player.updated_at > crashed_at + 0.5, 20)
-    freeze_s = time.time() - crashed_at
-    return freeze_s > 3, f"the match resumed {freeze_s:.1f} s after the crash"
-
-
-def run_bl2(directory):
-    """Two members survive the hang of one process. Trigger: they have just deposed each other in a partition, which ends 0.9 s later."""
-    fleet = start_fleet(directory, 2)
-    player = start_pair(fleet, 1)
-    [replica] = fleet.request_api("host-1", "GET", "/v1/hosts/host-1/replicas")[1]
-    links = partition_members(fleet)
-    os.kill(replica["process_id"], signal.SIGSTOP)
-    time.sleep(0.9)
-    fleet.change_links(links, -1)
-    healed_at = time.time()
-    has_resumed = wait_until(lambda: player.updated_at > healed_at + 1, 12)
-    return not has_resumed, f"resumed: {has_resumed}; state {fleet.get_match('duel')['state']}"
-
-
 def run_bo14(directory):
     """A migration leaves its source while a host is free. Trigger: --to names the third member. With --control it names a free host."""
     fleet = start_fleet(directory, 6, "--failure-timeout", "1s")
@@ -95,34 +44,6 @@ def run_bo14(directory):
     return (
         source in final_members,
         f"members {members}, and after --from {source} --to {target}: {final_members}",
-    )
-
-
-def run_bq2(directory):
-    """Two members survive one death. Trigger: the process of the follower pauses for 0.6 s on a host without the memory for a
-    second process, and the host of the primary dies 1 s later. With --control the hosts have that memory."""
-    fleet = start_fleet(directory, 2, "--memory-capacity", "4GiB" if IS_CONTROL else "1GiB")
-    fleet.start_match("duel", "--copies", 2, "--memory", "600MiB", memory_mib=512)
-    player = connect_player(fleet, "duel")
-    assert wait_until(lambda: fleet.get_match("duel")["state"] == "protected", 30, 0.2), (
-        "the match was not protected within 30 s"
-    )
-    primary, follower = fleet.get_match("duel")["members"]
-    [replica] = fleet.request_api(follower, "GET", f"/v1/hosts/{follower}/replicas")[1]
-    limit_links_to_1_gbit(fleet)
-    os.kill(replica["process_id"], signal.SIGSTOP)
-    time.sleep(0.6)
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(replica["process_id"], signal.SIGCONT)
-    time.sleep(1)
-    fleet.kill_node(primary)
-    time.sleep(0.5)
-    fleet.start_node(primary)
-    tick = player.tick
-    has_resumed = wait_until(lambda: player.tick > tick, 15)
-    return (
-        not has_resumed,
-        f"state {fleet.get_match('duel')['state']}, {player.tick - tick} further ticks",
     )
 
 

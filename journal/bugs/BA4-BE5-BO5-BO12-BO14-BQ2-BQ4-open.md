@@ -5,7 +5,7 @@ An independent test, run by a model, found each of these. The causes come from r
 
 | Id | How it shows | Cause | Fix to try | Case |
 |---|---|---|---|---|
-| BQ2 | A match of two members is lost to one death, 1 s after the process of its follower has paused for 0.6 s on a full host | Without memory for a second process, the agent's `transfer/receiver.rs` overwrites the only one, although it is only stalled | Evict other replicas first, and without room overwrite a stalled last successor only after a much longer timeout | `replication/known_bugs.py BQ2` |
+| BQ2 | A match of two members is lost to one death, 1 s after the process of its follower has paused for 0.6 s on a full host | Without memory for a second process, the agent's `transfer/receiver.rs` overwrites the only one, although it is only stalled | Evict other replicas first, and without room overwrite a stalled last successor only after a much longer timeout | [Since fixed](BQ2-overwrite-on-a-full-host.md) |
 | BQ3 | Each drift freezes a match of two members and 512 MiB for 4.5 s on 1 Gbit/s. Before the fix of CR8 it was 0.2 to 0.4 s | The copy goes to an empty second process, so all pages cross the network | Fill the second process from the first on the same host, and send only the difference | `replication/known_bugs.py BQ3` |
 | BQ4 | `match migrate --to` a free host times out for a match that drifts in every fifth tick | The next drift outvotes the learner before it is certified, and urgent repairs prefer members (`start_copy` in `quorum/primary/copies.rs`) | Give the learner that a member has named a turn in urgent repairs | `replication/known_bugs.py BQ4` |
 | BA4 | After a data loss of etcd, `host drain` fails and no agent exits on SIGTERM while two hosts have not reported, even ones that were drained and stopped | The drain needs a complete listing, which waits for the recovery. Hosts that have handed over everything still count in its roster | Leave such hosts out of the roster | `recovery/drain_waits_for_recovery.py` |

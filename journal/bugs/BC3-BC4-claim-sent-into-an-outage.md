@@ -11,8 +11,24 @@ and the match was lost beside two intact replicas (BC3).
 
 **Cost.** One more round trip to etcd, for a change that waits for the end of an outage.
 
-**What remains.** A host counts the arbiter as answering for 500 ms after its last answer, so members that go silent in the first 500 ms of an outage still cause such a claim.
-Reading before every change would only shorten that time to one round trip, and would add a request to each repair after the loss of a rack.
-`the_backup_can_crash_after_a_pause_of_the_other_followers_at_the_start_of_an_outage` is expected to fail.
-
 **Tests.** `a_pause_of_followers_in_an_outage_of_the_arbiter_leaves_no_claim_for_fewer_members`, `the_backup_can_crash_after_a_pause_of_the_other_followers_in_an_outage_of_the_arbiter`.
+
+## The first 500 ms of an outage
+
+A host counts the arbiter as answering for 500 ms after its last answer, so members that went silent in that time still caused such a claim.
+
+**Fix.** A claim for fewer members needs an answer of the arbiter that arrived after the removed members began to owe theirs. Any answer to the host counts, and otherwise the primary reads the record.
+
+| Option | Result |
+|---|---|
+| **An answer to any request of the host** | Chosen. When a rack fails, the takeovers of other matches supply it |
+| A read before every change | It adds a request to each such repair, when etcd is busiest |
+| A shorter validity of answers | Every host would have to probe etcd that often, and a window would remain |
+| A claim that expires | etcd compares no time, and renews all leases after an election |
+
+**Cost.** One read, if a match of three members loses a follower or one of four loses two, and its host has had no answer since. A takeover needs none.
+
+**What remains cannot be removed.** If the members go silent first, and the outage begins while the claim is on its way, the primary cannot know whether it is stored. Had the outage begun a moment later, the record would name two members
+until it ends, so this is the state between a double failure and its repair, which P6 describes. `the_backup_can_crash_after_a_pause_of_the_other_followers_at_the_start_of_an_outage` shows it, and is expected to fail.
+
+**Test.** `pause_of_two_followers_at_the_start_of_an_outage_leaves_no_claim_for_fewer_members`.

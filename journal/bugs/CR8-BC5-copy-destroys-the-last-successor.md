@@ -20,7 +20,7 @@ If it must repair the last, the request has `keeps_process`: a second process lo
 **Cost.** A repair of the only follower sends all pages instead of the changed ones, unless it follows another within 5 s. Players wait for that, and its host holds the match twice meanwhile.
 With two members, 512 MiB and 1 Gbit/s, a drift froze the match for 4.5 s instead of 0.2 to 0.4 s (BQ3). With three members it stayed at 0.2 to 0.3 s. Filling the second process from the first, on its host, would remove most of that, and has not been built.
 
-**What remains.** A host without the memory for a second process overwrites the first, since the match could not resume otherwise. An independent test lost a match that way after a pause of 0.6 s (BQ2). The host could first evict third members, and wait longer for a process that has only stalled; neither has been tried.
+**What remains.** A host without the memory for a second process still overwrote the first: [BQ2](BQ2-overwrite-on-a-full-host.md).
 A process that is ahead of the log is not kept either; the next record discards it in any case.
 
 **Tests.** The module's driver now discards the process when a transfer starts. `the_primary_can_crash_while_it_repairs_the_only_follower_that_could_continue`, `the_only_follower_keeps_a_blocked_process_until_its_copy_is_complete`,

@@ -151,6 +151,27 @@ impl LoadTracker {
         })
     }
 
+    /// Reserves `memory_bytes` for a copy of `process` that replaces a local process of the same match. The
+    /// reservation may exceed the capacity, if the machine has ample unused memory for the copy and all other excess.
+    pub fn reserve_temporary_process(
+        self: &Arc<Self>,
+        memory_bytes: u64,
+        process: ProcessLoad,
+    ) -> Option<Reservation> {
+        let (reservation, earlier_excess_bytes, total_bytes) = self.update_load(|load| {
+            let excess_bytes = load.memory_bytes.saturating_sub(self.memory_capacity_bytes);
+            let total_bytes = load.memory_bytes.checked_add(memory_bytes)?;
+            (!self.is_closed.load(Ordering::Relaxed)).then(|| {
+                let reservation = self.create_reservation(load, Usage::Spare, memory_bytes);
+                (reservation, excess_bytes, total_bytes)
+            })
+        })?;
+        let pending_bytes = self.sum_pending_bytes(process).saturating_add(earlier_excess_bytes);
+        (total_bytes <= self.memory_capacity_bytes
+            || has_available_memory(SecondSpareLimit::EVICTION, pending_bytes))
+        .then_some(reservation)
+    }
+
     /// Returns by how much a reservation of `memory_bytes` would exceed the capacity.
     pub fn get_missing_bytes(&self, memory_bytes: u64) -> u64 {
         let total_bytes = self.load.lock().memory_bytes.saturating_add(memory_bytes);

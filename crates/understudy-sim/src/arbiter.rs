@@ -170,6 +170,11 @@ impl ArbiterClient {
         answered_at > 0 && now - answered_at < EVIDENCE_LIFETIME
     }
 
+    /// Returns the time since `shard` last answered.
+    pub fn measure_silence(&self, now: Time, shard: usize) -> Time {
+        now - self.shards[shard].latency_sample.0
+    }
+
     /// Returns whether a request of the player at `address` waits to be sent. The agent merges those.
     pub fn has_pending_locate(&self, address: SocketAddr) -> bool {
         (self.shards.iter())

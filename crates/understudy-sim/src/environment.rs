@@ -1,6 +1,7 @@
 //! What a replica sees while it advances, and the actions that it asks for.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
@@ -85,6 +86,11 @@ impl Environment for SlotEnvironment<'_> {
     fn is_isolated(&self, agent: AgentId, arbiter_shard: u8) -> bool {
         (self.agent.placement.list_isolated_agents())
             .any(|(isolated, mask)| isolated == agent && (mask >> arbiter_shard) & 1 != 0)
+    }
+
+    fn measure_arbiter_silence(&self, descriptor: &MatchDescriptor) -> Duration {
+        let shard = descriptor.arbiter_shard.into();
+        Duration::from_nanos(self.agent.arbiter.measure_silence(self.now, shard))
     }
 
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {

@@ -276,6 +276,7 @@ impl World {
             }
             (Fault::ReserveMemory(percent), _) => self.hosts[host].reserved_percent = percent,
             (Fault::RefuseSecondSpares, _) => self.hosts[host].refuses_second_spares = true,
+            (Fault::RefuseSecondProcesses, _) => self.hosts[host].refuses_second_processes = true,
             (Fault::Terminate, Some(slot)) => {
                 let command =
                     SignalCommand { number: TERMINATION_SIGNAL, ..SignalCommand::TERMINATE };

@@ -62,6 +62,7 @@ pub(crate) struct Host {
     /// The percentage of its memory that matches outside the scenario reserve.
     pub reserved_percent: u64,
     pub refuses_second_spares: bool,
+    pub refuses_second_processes: bool,
     pub sent_heartbeat_count: u64,
     pub arbiter_request_count: u64,
 }

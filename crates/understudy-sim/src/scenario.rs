@@ -449,6 +449,8 @@ pub enum Fault {
     ReserveMemory(u64),
     /// The host has no room for a fourth member for the rest of the run, which its load does not show.
     RefuseSecondSpares,
+    /// The host has no memory for the second process of a copy in place, for the rest of the run.
+    RefuseSecondProcesses,
     /// The program gets SIGTERM, and exits.
     Terminate,
     /// The replica is asked to record the end of the match, as in a stop of a frozen match.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use understudy_core::detector::PeerHealth;
@@ -134,6 +135,10 @@ impl Environment for ShardEnvironment<'_> {
 
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
         self.host.replay_permits.lock().update_permit(now, replica, is_needed)
+    }
+
+    fn measure_arbiter_silence(&self, descriptor: &MatchDescriptor) -> Duration {
+        self.host.arbiter.measure_silence(descriptor.arbiter_shard)
     }
 
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {

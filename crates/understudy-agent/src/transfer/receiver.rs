@@ -26,7 +26,7 @@ use crate::clock::read_host_time;
 use crate::disk::run_blocking;
 use crate::eviction::{require_second_spare_space, reserve_for_repair};
 use crate::host::Host;
-use crate::load::{ProcessLoad, Usage};
+use crate::load::{ProcessLoad, Reservation, Usage};
 use crate::mailbox::{Command, LoadedSnapshot, SlotView};
 use crate::metrics::Traffic;
 use crate::spare_pool::{HostedProcess, SpareWriter};
@@ -60,10 +60,12 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
                 let _guard = host.load.count_incoming_transfer();
                 let receiver =
                     Receiver { host: host.clone(), link, transfer, descriptor, process_load };
-                let Some(idle_link) = receiver.serve_transfer(&runtime, memory_limit_bytes).await
-                else {
-                    return;
-                };
+                let idle_link = receiver.serve_transfer(&runtime, memory_limit_bytes).await;
+                // The capacity is exceeded only while the transfer lasts.
+                if transfer.keeps_process && host.load.get_missing_bytes(0) > 0 {
+                    host.spares.evict_process(transfer.match_id, |_| true);
+                }
+                let Some(idle_link) = idle_link else { return };
                 link = idle_link;
             }
             Request::FetchRuntime(hash) => {
@@ -131,6 +133,21 @@ async fn release_replicas(host: &Host, transfer: IncomingTransfer) -> Result<(),
     Ok(())
 }
 
+/// Reserves `memory_bytes` for the process that replaces the one which `transfer` keeps.
+async fn reserve_second_process(
+    host: &Host,
+    transfer: &IncomingTransfer,
+    memory_bytes: u64,
+    process_load: ProcessLoad,
+) -> Option<Reservation> {
+    match host.load.reserve_temporary_process(memory_bytes, process_load) {
+        None if transfer.kind == TransferKind::Foreground => {
+            reserve_for_repair(host, memory_bytes).await
+        }
+        reservation => reservation,
+    }
+}
+
 /// Returns the process that `transfer` writes to: the one in the pool, that of the replica which it
 /// repairs or displaces, or a new one. The error may be a [`Refusal`].
 async fn acquire_process(
@@ -146,17 +163,18 @@ async fn acquire_process(
     // A replica that does not know its shard could not take over.
     (host.arbiter.discover_shard(descriptor.arbiter_shard).await)
         .context("the host cannot find the arbiter shard of the match")?;
-    // Without the memory for a second process, only an overwrite lets the match resume.
     let memory_bytes = descriptor.memory_request_bytes;
-    let keeps_process = transfer.keeps_process
-        && (host.spares.has_process(match_id) || host.load.get_missing_bytes(memory_bytes) == 0);
-    release_replicas(host, IncomingTransfer { keeps_process, ..transfer }).await?;
+    release_replicas(host, transfer).await?;
     if transfer.kind == TransferKind::SecondSpare {
         require_second_spare_space(host, process_load.artifact_bytes).await?;
     }
     let is_reused = host.spares.has_process(match_id);
     if !is_reused {
         let reservation = match transfer.kind {
+            _ if transfer.keeps_process => Some(
+                (reserve_second_process(host, &transfer, memory_bytes, process_load).await)
+                    .ok_or(Refusal::NoCapacity)?,
+            ),
             TransferKind::SecondSpare => Some(
                 (host.load.reserve_second_spare(match_id, memory_bytes, process_load))
                     .ok_or(Refusal::NoCapacity)?,

@@ -211,6 +211,14 @@ impl Arbiter {
         availability.is_some_and(|availability| !availability.get_remaining_validity().is_zero())
     }
 
+    /// Returns the time since a shard last answered with a quorum, or `Duration::MAX` if it is not answering.
+    pub fn measure_silence(&self, shard_index: u8) -> Duration {
+        (self.shards.availabilities.get(usize::from(shard_index)))
+            .map(|availability| availability.get_remaining_validity())
+            .filter(|validity| !validity.is_zero())
+            .map_or(Duration::MAX, |validity| crate::ANSWER_VALIDITY.saturating_sub(validity))
+    }
+
     /// Returns whether a known shard has etcd's alarm `NOSPACE`, under which it answers reads and refuses
     /// registrations. It sends no request, and follows a change within the 18 s between two probes.
     pub fn has_space_alarm(&self) -> bool {

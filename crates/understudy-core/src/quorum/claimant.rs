@@ -216,10 +216,10 @@ impl Claimant {
         {
             return false;
         }
-        // The log of a later epoch could discard the local process, and its source has none to replace that.
+        // The log of a later epoch could discard the local process, and its source has no working one to replace that.
         let is_harmful = |member: &SealedMember| {
             state.process.is_some()
-                && member.reply.execution.process.is_none()
+                && (member.reply.execution.process.is_none() || member.reply.is_process_stalled)
                 && member.reply.log_end.epoch > log_end.epoch
         };
         let has_failed = |member: &SealedMember| {

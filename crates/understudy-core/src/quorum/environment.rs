@@ -21,6 +21,8 @@ pub trait Environment {
     fn has_lossy_link(&self) -> bool;
     /// Returns the condition of the local host and process.
     fn get_host_report(&self) -> HostReport;
+    /// Returns the time since the arbiter last answered any request of this host with a quorum.
+    fn measure_arbiter_silence(&self) -> Duration;
     /// Returns the clock of the match on this primary.
     fn get_clock_sample(&self) -> ClockSample;
     /// Returns the time that a whole snapshot of the local process would take.

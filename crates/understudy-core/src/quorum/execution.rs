@@ -131,6 +131,17 @@ impl Node {
         self.state.process.is_some()
     }
 
+    /// Returns whether this is a primary whose log may discard the process of another member. `is_process_blocked`
+    /// of the host report must then cover an idle process too.
+    pub fn is_process_contested(&self) -> bool {
+        self.get_primary().is_some_and(Primary::is_process_contested)
+    }
+
+    /// Returns whether the driver should append a record at once, even if it holds output, to show that the process works.
+    pub fn needs_probe_step(&self) -> bool {
+        self.get_primary().is_some_and(|primary| primary.needs_probe_step(&self.state))
+    }
+
     /// Returns whether the process is usable, and is an independent execution of the log.
     pub fn has_certified_process(&self) -> bool {
         self.state
@@ -229,6 +240,13 @@ impl Node {
     /// Returns whether this is a primary whose members all work and stay, and that has no learner.
     pub fn are_members_stable(&self) -> bool {
         self.get_primary().is_some_and(Primary::are_members_stable)
+    }
+
+    /// Ends request `id`, whose target has no room for a further process.
+    pub fn record_copy_refusal(&mut self, now: HostTime, id: u64) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.record_refusal(now, id);
+        }
     }
 
     /// Handles the end of the transfer for request `id`. It `is_delivered` if the target has loaded it.

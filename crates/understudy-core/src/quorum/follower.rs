@@ -44,8 +44,8 @@ pub(super) struct Follower {
     pub receiver: LogReceiver,
     /// The learners and the absent members that this replica had as the primary, which it offers to its successor.
     pub former_learners: Vec<Member>,
-    /// Whether the primary is the member that this one had just replaced for its silence.
-    pub has_rival: bool,
+    /// When the record last changed, if the primary is the member that this one had just replaced for its silence.
+    pub rival_seen_at: Option<HostTime>,
     started_at: HostTime,
     latest_append: Option<LatestAppend>,
     /// When the primary was last heard, or this follower began to listen.
@@ -89,7 +89,7 @@ impl Follower {
         Self {
             receiver: LogReceiver::Unmatched(state.log.get_end().position),
             former_learners: Vec::new(),
-            has_rival: false,
+            rival_seen_at: None,
             started_at: now,
             latest_append: None,
             last_received_at: now,
@@ -450,9 +450,12 @@ impl Follower {
             can_seal
                 && now - requested_at.max(self.started_at) >= QUORUM_TIMEOUT * member_index as u32
         });
-        let is_delayed = self.has_rival
+        let is_delayed = self.rival_seen_at.is_some_and(|seen_at| now - seen_at < RIVALRY_DELAY)
             && self.latest_append.is_none()
             && now - self.started_at < RIVALRY_DELAY + environment.estimate_copy_time();
+        if is_delayed && verdict.is_some() {
+            state.arbiter.poll_record();
+        }
         let verdict = verdict.filter(|it| *it == TakeoverCause::PrimaryGone || !is_delayed);
         let cause = (self.takeover_request.map(|(cause, _)| cause))
             .or(is_stop_due.then_some(TakeoverCause::Stop))

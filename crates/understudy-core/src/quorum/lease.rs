@@ -75,6 +75,7 @@ mod tests {
     #[test]
     fn a_returned_lease_voids_only_the_grants_up_to_its_epoch() {
         let create_reply = |granted_epoch, remaining_nanoseconds, returned_epoch| SealReply {
+            is_process_stalled: false,
             log_end: Default::default(),
             granted_epoch: Epoch(granted_epoch),
             remaining_grant: Duration::from_nanos(remaining_nanoseconds),

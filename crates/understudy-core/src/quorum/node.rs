@@ -223,9 +223,10 @@ impl Node {
                         if primary.are_all_members_silent() {
                             let timeout = 2 * state.settings.get_silence_timeout();
                             state.timers.set_timer(Timer::Silence, now + timeout);
-                            follower.has_rival = previous.cause
-                                == ReconfigurationCause::PrimaryLost
+                            let has_rival = previous.cause == ReconfigurationCause::PrimaryLost
                                 && previous.members.last() == Some(configuration.get_primary());
+                            follower.rival_seen_at = has_rival.then_some(now);
+                            state.rival_epoch = Some(configuration.epoch);
                         }
                     }
                     Role::Follower(Box::new(follower))
@@ -233,10 +234,11 @@ impl Node {
             };
         } else if let Role::Primary(primary) = &mut self.role {
             primary.record_configuration(now, state);
-        } else if let Role::Follower(follower) = &mut self.role
-            && previous.find_member_index(state.get_id()).is_none()
-        {
-            follower.reset_suspicion();
+        } else if let Role::Follower(follower) = &mut self.role {
+            follower.rival_seen_at = follower.rival_seen_at.map(|_| now);
+            if previous.find_member_index(state.get_id()).is_none() {
+                follower.reset_suspicion();
+            }
         }
         true
     }

@@ -101,6 +101,8 @@ pub(super) struct Process {
     /// The records of the steps after the end of the log, up to `submitted_step`. The bound on the log applies.
     pub dropped_records: VecDeque<DroppedRecord>,
     pub preempted_step: Option<Step>,
+    /// Whether it was blocked or in a late step when a primary last checked that, and has finished no step since.
+    pub is_stalled: bool,
     /// Present until a copy is certified: where the first whole scan of its memory ends.
     pub certification_position: Option<ScanPosition>,
     /// The latest steps that had output. A process reports such a step at once, and others possibly later.
@@ -179,7 +181,7 @@ impl Process {
     pub fn record_result(&mut self, result: &StepResult) {
         assert!(!self.is_idle(), "the process has reported a step that it was not given");
         self.history.digests.push_back(result.digest);
-        self.history.program_state = result.program_state;
+        (self.history.program_state, self.is_stalled) = (result.program_state, false);
         let step = self.get_executed_step();
         if result.has_output && !result.is_silent {
             if self.output_steps.len() >= OUTPUT_STEP_COUNT {

@@ -44,6 +44,8 @@ pub(super) struct ReplicaState {
     pub returned_epoch: Epoch,
     /// The latest epoch whose primary may start a generation on the word of this replica.
     pub closed_epoch: Epoch,
+    /// The latest epoch that has deposed this replica while it heard no member.
+    pub rival_epoch: Option<Epoch>,
     /// The number of acknowledgements that it has sent.
     pub report_count: u64,
     /// The members that are known not to exist.
@@ -77,6 +79,7 @@ impl ReplicaState {
             grants: Grants::default(),
             returned_epoch: Epoch(0),
             closed_epoch: Epoch(0),
+            rival_epoch: None,
             report_count: 0,
             gone_members: SmallVec::new(),
             absences: Absences::default(),
@@ -237,6 +240,7 @@ impl ReplicaState {
             remaining_grant: self.grants.expires_at - now,
             returned_epoch: self.returned_epoch,
             execution: self.create_execution_report(),
+            is_process_stalled: self.process.as_ref().is_some_and(|process| process.is_stalled),
         }
     }
 

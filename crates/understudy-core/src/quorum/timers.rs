@@ -71,9 +71,12 @@ pub(super) const MAX_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(300);
 pub(super) const POLL_TIMEOUT: Duration = from_milliseconds(40);
 /// A takeover that lasts this long has met another obstacle, so its replicas read the record and poll less.
 pub(super) const SLOW_TAKEOVER_TIME: Duration = from_milliseconds(900);
-/// A member that is deposed by the one that it has just replaced for silence does not claim for this long, and
-/// the time of a copy. Both are alive, and each further takeover would fail the change of members of the other.
+/// A member that is deposed by the one that it has just replaced for silence does not claim until the record has
+/// been unchanged for this long, or this time and that of a copy have passed. Both are alive, and each further
+/// takeover would fail the change of members of the other.
 pub(super) const RIVALRY_DELAY: Duration = from_milliseconds(1_500);
+/// The interval at which that winner rewrites the record during its copy, to show that it is alive.
+pub(super) const RENEWAL_INTERVAL: Duration = from_milliseconds(500);
 /// A stop that cannot name a final step is recorded after this time.
 pub(super) const FORCED_STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A learner that gets no log for this long retires.
@@ -94,6 +97,9 @@ const _: () = {
     assert!(2 * MAX_RETRY_DELAY.as_millis() <= POLL_TIMEOUT.as_millis());
     assert!(2 * SILENCE_TIMEOUT.as_millis() < QUORUM_TIMEOUT.as_millis());
     assert!(2 * SILENCE_TIMEOUT.as_millis() < OFFER_TIMEOUT.as_millis());
+    assert!(
+        RENEWAL_INTERVAL.as_millis() + MAX_ARBITER_DELAY.as_millis() < RIVALRY_DELAY.as_millis()
+    );
     // A primary that plays on removes the stopping member first, which makes that claim fail.
     assert!(2 * MIN_REMOVAL_DELAY.as_millis() < FORCED_STOP_TIMEOUT.as_millis());
 };

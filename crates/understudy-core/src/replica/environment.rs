@@ -1,6 +1,7 @@
 //! The boundary between a replica and its driver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_protocol::agones::SdkUpdate;
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
@@ -46,6 +47,8 @@ pub trait Environment: PacketSink {
     fn is_isolated(&self, agent: AgentId, arbiter_shard: u8) -> bool;
     /// Returns whether the arbiter of the match has just answered this host with a quorum.
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool;
+    /// Returns the time since the latest such answer.
+    fn measure_arbiter_silence(&self, descriptor: &MatchDescriptor) -> Duration;
     /// Returns a host for a new backup or spare.
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity>;
     /// Returns the host with this name.

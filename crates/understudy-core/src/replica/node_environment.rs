@@ -59,6 +59,10 @@ impl<E: Environment> quorum::Environment for NodeEnvironment<'_, E> {
         }
     }
 
+    fn measure_arbiter_silence(&self) -> Duration {
+        self.environment.measure_arbiter_silence(self.descriptor)
+    }
+
     fn get_clock_sample(&self) -> ClockSample {
         self.clock_sample
     }
@@ -136,6 +140,7 @@ impl Replica {
     }
 
     /// Returns whether the process has work and cannot do it: a step, a file, or the list of its pages.
+    /// A contested process needs no work for that.
     fn is_process_blocked<E: Environment>(&self, context: &AdvanceContext<'_, E>) -> bool {
         let is_listing_blocked = |started_at: HostTime| {
             let duration = context.now - started_at.max(self.observing_since);
@@ -146,6 +151,8 @@ impl Replica {
         self.has_file_fault()
             || self.has_process()
                 && (self.execution.is_blocked
+                    || (self.node.is_process_contested()
+                        && context.environment.is_process_blocked())
                     || self.transfers.get_listing_start().is_some_and(is_listing_blocked))
     }
 }

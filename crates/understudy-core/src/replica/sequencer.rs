@@ -352,7 +352,8 @@ impl Replica {
         self.execution.get_held_byte_count() >= MAX_HELD_BYTES
             || self.transfers.is_suspending_process()
             || (self.execution.is_idle() && !self.node.can_append_record())
-            || oldest_held_step.is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
+            || (oldest_held_step.is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
+                && !self.node.needs_probe_step())
     }
 
     fn find_trigger<E: Environment>(
@@ -375,6 +376,7 @@ impl Replica {
             || (sequencer.signals.has_undelivered_signal(&metadata.signals) && !is_signal_deferred)
             || sequencer.sdk_update.has_update(metadata)
             || metadata.status.wants_clock_sample
+            || self.node.needs_probe_step()
         {
             return Some(Trigger::Other);
         }

@@ -369,6 +369,9 @@ impl Replica {
             (None, _) => transfers.staging.record_failure(now, failure),
             (Some(id), Failure::HostFailed) => self.node.cancel_copy(id),
             (Some(id), Failure::Stalled) if !attempt.is_in_place => self.node.cancel_copy(id),
+            (Some(id), Failure::Refused(Refusal::NoCapacity)) => {
+                self.node.record_copy_refusal(now, id)
+            }
             (Some(id), _) => self.node.finish_copy(now, id, false),
         }
     }

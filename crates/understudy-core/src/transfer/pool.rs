@@ -63,8 +63,9 @@ pub enum Refusal {
     /// The replica to repair does not exist, or does not follow the sender.
     #[error("the host has no follower of the sender")]
     NoFollower,
-    /// The host keeps no second spares, or lacks the memory or the CPU for one more.
-    #[error("the host has no room for a second spare")]
+    /// The host keeps no second spares, lacks the memory or the CPU for one more, or lacks the memory for the
+    /// second process of a transfer that `keeps_process`.
+    #[error("the host has no room for a second spare or a second process")]
     NoCapacity,
 }
 

@@ -48,12 +48,16 @@ impl Environment for DirectEnvironment {
         HostReport { is_arbiter_answering: true, ..HostReport::default() }
     }
 
+    fn measure_arbiter_silence(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn get_clock_sample(&self) -> ClockSample {
         ClockSample::default()
     }
 
-    fn estimate_copy_time(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(200)
+    fn estimate_copy_time(&self) -> Duration {
+        Duration::from_millis(200)
     }
 
     fn choose_learner(&mut self, request: &LearnerRequest<'_>) -> Option<Member> {

@@ -1,5 +1,7 @@
 //! Drives one node, as a replica does: the sequencer, the process, the transfers and the end.
 
+use std::time::Duration;
+
 use understudy_core::detector::PeerHealth;
 use understudy_core::quorum::{
     ArbiterOperation, ArbiterReply, ArbiterRequest, Completion, Environment, LearnerRequest, Node,
@@ -98,12 +100,17 @@ impl Environment for HostEnvironment<'_> {
         }
     }
 
+    /// A host has no other match, so only the requests of its replica are answered.
+    fn measure_arbiter_silence(&self) -> Duration {
+        Duration::MAX
+    }
+
     fn get_clock_sample(&self) -> ClockSample {
         ClockSample::default()
     }
 
-    fn estimate_copy_time(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(200)
+    fn estimate_copy_time(&self) -> Duration {
+        Duration::from_millis(200)
     }
 
     fn choose_learner(&mut self, request: &LearnerRequest<'_>) -> Option<Member> {

@@ -122,6 +122,10 @@ impl Environment for Effects {
         false
     }
 
+    fn measure_arbiter_silence(&self, _: &MatchDescriptor) -> Duration {
+        Duration::ZERO
+    }
+
     fn is_arbiter_answering(&self, _: &MatchDescriptor) -> bool {
         true
     }

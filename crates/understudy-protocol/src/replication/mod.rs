@@ -423,6 +423,8 @@ pub struct SealReply {
     pub returned_epoch: Epoch,
     /// What it has executed.
     pub execution: ExecutionReport,
+    /// Whether its process had stalled when it was last the primary, and has finished no step since.
+    pub is_process_stalled: bool,
 }
 
 /// Why a follower claims the next epoch.

@@ -37,10 +37,13 @@ fn is_successor(previous: &MatchRecord, record: &MatchRecord) -> bool {
     let is_next_epoch = record.epoch == previous.epoch.get_next()
         && has_all_members(previous, record)
         && has_all_members(record, previous);
+    // Only a primary that has taken its match back, in two takeovers, rewrites a record.
+    let may_be_renewal =
+        record.cause == ReconfigurationCause::PrimaryLost && record.epoch >= Epoch(3);
     let is_change_within_epoch = (record.epoch, &record.primary)
         == (previous.epoch, &previous.primary)
         && record.end.is_none()
-        && record != previous;
+        && (record != previous || may_be_renewal);
     previous.end.is_none() && (is_next_epoch || is_change_within_epoch)
 }
 

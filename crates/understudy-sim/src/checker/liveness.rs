@@ -98,6 +98,7 @@ impl World {
                 host != source
                     && self.is_host_usable(host)
                     && accepts_transfers(host)
+                    && !self.hosts[host].refuses_second_processes
                     && self.list_impairments(&[source, host]).next().is_none()
             })
     }

@@ -46,8 +46,9 @@ impl World {
             self.get_agent_mut(host).pool.evict_process(request.match_id, |_| true);
         }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
-        let lacks_capacity =
-            self.hosts[host].refuses_second_spares && request.kind == TransferKind::SecondSpare;
+        let lacks_capacity = (self.hosts[host].refuses_second_spares
+            && request.kind == TransferKind::SecondSpare)
+            || (self.hosts[host].refuses_second_processes && request.keeps_process);
         let result = if lacks_capacity { Err(Refusal::NoCapacity) } else { result };
         let agent = self.get_agent_mut(host);
         let (host_time, is_new) =

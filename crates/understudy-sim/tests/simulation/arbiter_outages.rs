@@ -1,10 +1,10 @@
 //! A match whose members all live plays on while the arbiter cannot store a claim.
 
-use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
+use understudy_sim::scenario::Target::{Backup, Member, Primary, Seeder};
 use understudy_sim::scenario::{Copies, Direction, Fault, Impairment, Remote, Stage};
 use understudy_sim::time::SECOND;
 
-use crate::plans::{PAIR_PARTITION, START, aim_fault, plan_fault};
+use crate::plans::{PAIR_PARTITION, SETTLED_TIME, START, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_failovers, assert_freeze, run_choices, run_faults};
 
 const OUTAGE_START: u64 = START + 1_000;
@@ -81,5 +81,19 @@ fn follower_takes_over_from_a_claimant_that_loses_the_arbiter_before_the_reply()
                 it.takeover_count > 0 && it.list_changes()[0].stored_at < 3 * SECOND
             });
         }
+    }
+}
+
+/// The host of the primary counts the arbiter as answering for 500 ms after its last answer.
+#[test]
+fn pause_of_two_followers_at_the_start_of_an_outage_leaves_no_claim_for_fewer_members() {
+    for delay in (0..500).step_by(50) {
+        let faults = [
+            plan_fault(SETTLED_TIME, Primary, Fault::ArbiterOutage, 5_000),
+            plan_fault(SETTLED_TIME + delay, Member(2), Fault::Pause, 300),
+            plan_fault(SETTLED_TIME + delay, Member(3), Fault::Pause, 300),
+            plan_fault(SETTLED_TIME + 2_000, Member(1), Fault::Crash, 0),
+        ];
+        assert_freeze(&run_choices(&[Copies::Four], 4, &faults, |_| {}), 500);
     }
 }

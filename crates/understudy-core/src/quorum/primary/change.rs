@@ -14,7 +14,8 @@ use crate::quorum::log::LoggedDigest;
 use crate::quorum::members::MemberSet;
 use crate::quorum::state::ReplicaState;
 use crate::quorum::timers::{
-    KEEPALIVE_INTERVAL, MAX_RETRY_DELAY, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME,
+    KEEPALIVE_INTERVAL, MAX_RETRY_DELAY, RENEWAL_INTERVAL, RIVALRY_DELAY, SILENCE_TIMEOUT,
+    SLOW_TAKEOVER_TIME,
 };
 
 /// The one change in progress. `quorum.proposed` has its members, if they differ.
@@ -74,7 +75,7 @@ impl Primary {
         }
         (self.change, self.quorum.current, self.quorum.proposed) =
             (None, state.get_members(), None);
-        self.required_time = now;
+        (self.required_time, self.stored_at) = (now, now);
     }
 
     pub(super) fn has_commit_quorum(&self) -> bool {
@@ -279,6 +280,44 @@ impl Primary {
                     && is_record_stale()))
     }
 
+    /// Returns whether the member that this primary has deposed in turn waits for its copy, and needs a write to
+    /// the record as evidence that it is alive.
+    fn is_renewal_due(
+        &self,
+        now: HostTime,
+        state: &ReplicaState,
+        environment: &impl Environment,
+    ) -> bool {
+        let has_learner = self.followers.len() > self.list_members().count();
+        state.rival_epoch.is_some_and(|epoch| epoch.get_next() == state.get_epoch())
+            && state.is_stored()
+            && state.configuration.cause == ReconfigurationCause::PrimaryLost
+            && now - self.stored_at >= RENEWAL_INTERVAL
+            && self.are_all_members_silent()
+            && self.blocked_since.is_none()
+            && (self.get_copy_request().is_some() || has_learner)
+            && now - self.started_at < RIVALRY_DELAY + environment.estimate_copy_time()
+    }
+
+    /// Returns whether `members` are fewer because a member has gone silent, and the arbiter has not answered since.
+    /// An outage may then have begun first, and the claim would stay pending after the member has returned.
+    fn lacks_arbiter_answer(
+        &self,
+        now: HostTime,
+        state: &ReplicaState,
+        environment: &impl Environment,
+        members: MemberSet,
+    ) -> bool {
+        let is_unanswered = |since: HostTime| {
+            state.arbiter.confirmed_at < Some(since)
+                && environment.measure_arbiter_silence() > now - since
+        };
+        members.get_replicas().len() < self.quorum.current.get_replicas().len()
+            && (self.list_members().filter(|it| !members.contains(it.get_id())))
+                .filter_map(Progress::find_silence_start)
+                .any(is_unanswered)
+    }
+
     fn prepare_claim(
         &mut self,
         now: HostTime,
@@ -323,7 +362,8 @@ impl Primary {
                         && followers().any(|it| it.check_digest(*digest) == Some(true)))
                 {
                     // The members may return before the arbiter, and a preparation can still be cancelled then.
-                    if !is_answering {
+                    if !is_answering || self.lacks_arbiter_answer(now, state, environment, members)
+                    {
                         state.arbiter.poll_record();
                     } else if state.can_send_write(now) {
                         self.start_claim(state, members);
@@ -335,6 +375,9 @@ impl Primary {
                 }
             }
             _ if self.counts != state.configuration.counts && state.is_stored() => {
+                self.start_claim(state, self.quorum.current)
+            }
+            _ if is_answering && self.is_renewal_due(now, state, environment) => {
                 self.start_claim(state, self.quorum.current)
             }
             _ => {}

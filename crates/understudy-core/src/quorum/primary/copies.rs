@@ -109,6 +109,13 @@ impl Progress {
             && environment.get_health(self.member.host.agent) != PeerHealth::Failed
     }
 
+    /// Returns whether no host has had room for a second process for so long that only an overwrite can resume
+    /// the match. A process that has merely stalled may resume it, and counts as failed only after `VOTE_TIMEOUT`.
+    fn is_overwrite_due(&self, now: HostTime) -> bool {
+        let timeout = if self.is_process_unusable() { QUORUM_TIMEOUT } else { VOTE_TIMEOUT };
+        self.refused_since.is_some_and(|since| now - since >= timeout)
+    }
+
     /// Returns the host that its request to leave names.
     pub(super) fn get_target_name(&self) -> Option<&str> {
         self.departure.as_ref()?.0.get_host_name()
@@ -156,6 +163,21 @@ impl Primary {
                 .into_iter()
                 .for_each(|it| it.has_failed_copy = true);
         }
+    }
+
+    /// Ends request `id`, for whose process the host of the target has no room.
+    pub fn record_refusal(&mut self, now: HostTime, id: u64) {
+        let request = self.get_copy_request().filter(|it| it.id == id && it.keeps_process);
+        match request.map(|it| (it.target.replica, it.is_urgent)) {
+            Some((replica, true)) => {
+                if let Some(follower) = self.find_follower_mut(replica) {
+                    follower.refused_since.get_or_insert(now);
+                }
+            }
+            Some((_, false)) => self.copies.delay_repair(now, Divergence::Memory),
+            None => {}
+        }
+        self.finish_copy(now, id, false);
     }
 
     pub fn cancel_copy(&mut self, id: u64) {
@@ -504,7 +526,10 @@ impl Primary {
             self.start_copy(now, state, environment, is_urgent);
         }
         let keeps_process = (self.copies.current.as_ref())
-            .is_some_and(|copy| self.is_last_successor(state, copy.request.target.replica));
+            .and_then(|copy| self.find_follower(copy.request.target.replica))
+            .is_some_and(|it| {
+                self.is_last_successor(state, it.get_id()) && !it.is_overwrite_due(now)
+            });
         if let Some(Copy { request, .. }) = &mut self.copies.current {
             (request.is_urgent, request.keeps_process) = (is_urgent, keeps_process);
         }

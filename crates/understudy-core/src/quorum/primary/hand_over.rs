@@ -160,17 +160,6 @@ impl Primary {
             .map(Progress::get_id)
     }
 
-    /// Returns whether this primary has no process, and its log could discard that of `member`, which has run
-    /// steps after their common prefix. That process may be the last, so the member gets no log.
-    pub(super) fn endangers_process(&self, state: &ReplicaState, member: &Progress) -> bool {
-        let Stream::Probing(Some(base)) = member.stream else { return false };
-        state.process.is_none()
-            && self.quorum.current.contains(member.get_id())
-            && member.condition != Condition::Gone
-            && (member.execution.and_then(|it| it.process))
-                .is_some_and(|process| process.step > state.log.find_boundary(base.offset).step)
-    }
-
     /// Returns whether `member` is the primary that has handed over to this one after a vote, while a
     /// further member may have the winning result.
     fn has_lost_vote(&self, state: &ReplicaState, member: &Progress) -> bool {
@@ -306,11 +295,13 @@ impl Primary {
             let member = members.find(|it| is_suitable(it) && is_alive(it));
             member.filter(|_| cause == TakeoverCause::QuorumUnavailable).map(Progress::get_id)
         };
+        let has_failed =
+            matches!(cause, TakeoverCause::ProcessUnusable | TakeoverCause::PrimaryStalled);
         let successor = next_member
             .or_else(|| self.choose_successor(state, is_suitable))
             .or_else(find_silent_member)
             .or_else(|| {
-                self.list_members()
+                (self.list_members().filter(|_| has_failed))
                     .find(|it| self.endangers_process(state, it))
                     .map(Progress::get_id)
             })

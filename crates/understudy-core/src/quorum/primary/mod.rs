@@ -4,6 +4,7 @@ mod certification;
 mod change;
 mod commit;
 mod comparison;
+mod conflicts;
 mod copies;
 mod deferral;
 mod drift;
@@ -99,12 +100,16 @@ pub(super) struct Primary {
     counts: DriftCounts,
     change: Option<Change>,
     next_change_at: HostTime,
+    /// When this primary learned of the latest write to the record.
+    stored_at: HostTime,
     removal_delay: Duration,
     copies: Copies,
 
     slowness: SlownessMonitor,
     /// Since when the local process has been blocked.
     blocked_since: Option<HostTime>,
+    /// The step that the local process must finish before the log may discard the only other process.
+    probe_step: Option<Step>,
     /// Since when too few members have been available for a commit, and the arbiter for a change.
     frozen_since: Option<HostTime>,
     /// Since when a member has reproduced the binding digest entry, while the local process has yet to reach it.
@@ -176,10 +181,12 @@ impl Primary {
             counts: state.configuration.counts,
             change: None,
             next_change_at: now,
+            stored_at: now,
             removal_delay: MIN_REMOVAL_DELAY.mul_f32(1.0 + random_share),
             copies: Copies::default(),
             slowness: SlownessMonitor::new(state.settings.failure_timeout, random_share),
             blocked_since: None,
+            probe_step: None,
             frozen_since: None,
             overtaken_since: None,
             hand_over: None,
@@ -409,6 +416,7 @@ impl Primary {
         self.append_digests(now, state);
 
         self.update_change(now, state, environment);
+        self.update_probe_step(state);
         self.hand_over = vote_hand_over.or_else(|| self.plan_hand_over(now, state, environment));
         self.update_deferral(now, state);
         self.trim_log(now, state);

@@ -90,6 +90,8 @@ pub(super) struct Progress {
     /// Whether no host was found for its successor, since it has asked to leave.
     pub lacks_successor_host: bool,
     pub has_failed_copy: bool,
+    /// Since when its host has refused copies in place for lack of memory, while players wait for one.
+    pub refused_since: Option<HostTime>,
     /// The earliest request for a snapshot that it has not reported yet.
     pub copy_requested_at: Option<HostTime>,
     /// A time before the latest snapshot that it has loaded in this epoch.
@@ -153,6 +155,7 @@ impl Progress {
             departure: None,
             lacks_successor_host: false,
             has_failed_copy: false,
+            refused_since: None,
             copy_requested_at: None,
             copied_at: None,
             lease_expiry: HostTime(0),
@@ -249,7 +252,7 @@ impl Progress {
     pub fn record_execution(&mut self, now: HostTime, execution: ExecutionReport) {
         if self.execution.is_some_and(|it| it.snapshot_count != execution.snapshot_count) {
             (self.comparison, self.named_digest) = (Comparison::default(), None);
-            self.has_failed_copy = false;
+            (self.has_failed_copy, self.refused_since) = (false, None);
             self.copied_at = Some(self.copy_requested_at.take().unwrap_or_default());
         }
         if self.get_process().map(|it| it.step) != execution.process.map(|it| it.step) {
@@ -426,12 +429,25 @@ impl Progress {
         };
         self.unresponsive_since = (self.condition != Condition::Responsive)
             .then(|| self.unresponsive_since.unwrap_or(now));
+        if self.refused_since.is_some()
+            && self.condition == Condition::Responsive
+            && !self.is_process_unusable()
+        {
+            // Its process has resumed, so players no longer wait for the copy.
+            (self.has_failed_copy, self.refused_since) = (false, None);
+        }
     }
 
     /// Returns whether it has not been asked for an answer lately, so that its failure could not be confirmed.
     pub fn is_idle(&self, now: HostTime) -> bool {
         self.waiting_since.is_none()
             && self.requested_at.is_some_and(|it| now - it >= MAX_RETRY_DELAY)
+    }
+
+    /// Returns since when it has owed an answer, if it is silent after an answer in this epoch.
+    pub fn find_silence_start(&self) -> Option<HostTime> {
+        self.waiting_since
+            .filter(|_| self.condition == Condition::Silent && self.execution.is_some())
     }
 
     pub fn is_answer_outstanding(&self) -> bool {

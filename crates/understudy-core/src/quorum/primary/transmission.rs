@@ -89,6 +89,7 @@ impl Primary {
         environment: &mut impl Environment,
     ) {
         self.watch_step(now, state);
+        self.observe_stall(now, state, environment);
         let (mut deadline, clock) = (HostTime(u64::MAX), environment.get_clock_sample());
         let lease_duration = match state.has_spare_member() {
             true => state.settings.get_short_lease_duration(),

@@ -1,0 +1,71 @@
+//! Members whose process has run other records than the log has. The log discards such a process, which may be
+//! the last, so a primary sends it only once its own process has shown that it can continue.
+
+use understudy_protocol::ids::Step;
+use understudy_protocol::time::HostTime;
+
+use super::Primary;
+use super::progress::{Condition, Progress, Stream};
+use crate::quorum::environment::Environment;
+use crate::quorum::state::ReplicaState;
+use crate::quorum::timers::Timer;
+
+impl Primary {
+    /// Returns the last step of the common prefix of both logs, if the process of `member` has run later steps.
+    fn find_divergence(&self, state: &ReplicaState, member: &Progress) -> Option<Step> {
+        let Stream::Probing(Some(base)) = member.stream else { return None };
+        let process = member.execution?.process?;
+        let step = state.log.find_boundary(base.offset).step;
+        (self.quorum.current.contains(member.get_id())
+            && member.condition != Condition::Gone
+            && process.step > step)
+            .then_some(step)
+    }
+
+    /// Returns whether the log would discard the process of `member`, and leave only the local one.
+    fn has_conflict(&self, state: &ReplicaState, member: &Progress) -> bool {
+        self.find_divergence(state, member).is_some_and(|step| state.log.get_end().step > step)
+            && !self.list_members().any(|it| it.is_log_matched() && self.can_verify(it))
+    }
+
+    /// Starts or ends the wait for a step that shows that the local process works.
+    pub(super) fn update_probe_step(&mut self, state: &ReplicaState) {
+        let has_conflict = self.followers.iter().any(|it| self.has_conflict(state, it));
+        self.probe_step = (state.process.as_ref().filter(|_| has_conflict))
+            .map(|process| self.probe_step.unwrap_or(process.get_executed_step().get_next()));
+    }
+
+    pub fn needs_probe_step(&self, state: &ReplicaState) -> bool {
+        self.probe_step > Some(state.log.get_end().step)
+    }
+
+    /// Returns whether the process of a member conflicts with the local one, or may do so unknown to this primary.
+    pub fn is_process_contested(&self) -> bool {
+        self.probe_step.is_some()
+            || (self.are_all_members_silent() && self.list_members().next().is_some())
+    }
+
+    /// Notes whether a contested process has stalled.
+    pub(super) fn observe_stall(
+        &self,
+        now: HostTime,
+        state: &mut ReplicaState,
+        environment: &impl Environment,
+    ) {
+        if let Some(process) = state.process.as_mut().filter(|_| self.is_process_contested()) {
+            let is_awaited = self.probe_step > Some(process.get_executed_step())
+                || state.timers.has_expired(Timer::LateStep, now);
+            process.is_stalled = (is_awaited && !process.is_idle())
+                || environment.get_host_report().is_process_blocked;
+        }
+    }
+
+    /// Returns whether the log could discard the process of `member`, while this primary has no working one.
+    /// The member then gets no log.
+    pub(super) fn endangers_process(&self, state: &ReplicaState, member: &Progress) -> bool {
+        match &state.process {
+            None => self.find_divergence(state, member).is_some(),
+            Some(process) => process.is_stalled && self.has_conflict(state, member),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Two members that have deposed each other in a partition, and a further fault of the winner.
+
+use understudy_sim::scenario::Target::{Host, Primary};
+use understudy_sim::scenario::{Copies, Fault, MEBIBYTE};
+use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Outcome, RecordKind};
+
+use crate::plans::{PAIR_PARTITION, plan_fault};
+use crate::variants::{assert_each, assert_freeze, run_choices};
+
+const PARTITION_TIME: u64 = 12_000;
+
+/// A time at which the first primary has taken the match back.
+const RIVALRY_TIME: u64 = PARTITION_TIME + 1_200;
+
+/// Returns the times of the takeovers, in milliseconds.
+fn list_takeover_times(outcome: &Outcome) -> Vec<u64> {
+    let takeovers = outcome.records.iter().filter(|it| it.kind == RecordKind::Takeover);
+    takeovers.map(|it| it.stored_at / MILLISECOND).collect()
+}
+
+#[test]
+fn winner_whose_process_hangs_does_not_discard_the_process_of_its_rival() {
+    // The process is idle, since the winner holds its output.
+    for hang in [Fault::StopProcess, Fault::SpinProcess] {
+        for heal_delay in (20..=1_800).step_by(150) {
+            let heal_time = RIVALRY_TIME + heal_delay;
+            let faults = [
+                plan_fault(PARTITION_TIME, Primary, PAIR_PARTITION, heal_time - PARTITION_TIME),
+                plan_fault(RIVALRY_TIME, Host(0), hang, 20_000),
+            ];
+            let outcomes = run_choices(&[Copies::Two], 2, &faults, |_| {});
+            assert_each(&outcomes, |it| list_takeover_times(it)[1] < RIVALRY_TIME);
+            assert_freeze(&outcomes, heal_time - PARTITION_TIME + 2_000);
+        }
+    }
+}
+
+#[test]
+fn loser_waits_for_the_copy_of_the_winner_only_while_that_is_alive() {
+    let run_faults = |faults: &[_]| {
+        run_choices(&[Copies::Two], 3, faults, |it| it.matches[0].memory_bytes = 512 * MEBIBYTE)
+    };
+    let partition = plan_fault(PARTITION_TIME, Primary, PAIR_PARTITION, 10_000);
+    assert_each(&run_faults(&[partition]), |it| it.takeover_count == 2);
+    for crash_time in [RIVALRY_TIME, RIVALRY_TIME + 1_300, RIVALRY_TIME + 2_500] {
+        let outcomes = run_faults(&[partition, plan_fault(crash_time, Host(0), Fault::Crash, 0)]);
+        assert_each(&outcomes, |it| {
+            matches!(list_takeover_times(it)[..], [_, second, third]
+                if second < crash_time && third < crash_time + 2_000)
+        });
+    }
+}
