@@ -51,6 +51,13 @@ define_identifier! {
     MatchId
 }
 
+impl MatchId {
+    /// Returns the index of the thread that serves the match, on a host with `shard_count` of them.
+    pub fn get_shard_index(self, shard_count: usize) -> usize {
+        self.0 as u32 as usize % shard_count
+    }
+}
+
 define_identifier! {
     /// A random identifier of one copy of a match. Every seeding attempt creates a new one.
     ReplicaId

@@ -280,6 +280,7 @@ async fn place_match(
         memory_bytes: request.memory_request_bytes,
         avoid_racks: backup_host.iter().map(|host| host.identity.get_rack()).collect(),
         exclude_agents: backup_host.iter().map(|host| host.identity.agent).collect(),
+        followed_match: None,
     };
     if let Some(backup_host) = &backup_host {
         let hosts = state.node.get_membership().list_hosts().into_iter();

@@ -24,6 +24,7 @@ fn choose_backup(host: &Host) -> Option<HostIdentity> {
         memory_bytes: 1,
         avoid_racks: vec![host.identity.get_rack()],
         exclude_agents: Vec::new(),
+        followed_match: None,
     })
 }
 

@@ -13,6 +13,7 @@ use super::cell_choice::{CellKey, CellLoad};
 use super::cpu::refuses_new_match;
 use super::cpu_admission::{CpuShortage, find_cpu_shortage};
 use super::crowding::Crowding;
+use super::follower_sets::{FollowedMatch, FollowerSets, keeps_balance};
 use super::host::Host;
 use super::planner::Replacement;
 use super::release::retain_preferred_release;
@@ -111,6 +112,8 @@ pub struct PlacementRequest {
     pub avoid_racks: Vec<Rack>,
     /// Agents that are never chosen, such as the other member or one that has just refused.
     pub exclude_agents: Vec<AgentId>,
+    /// The match, if its primary is on this host. A further follower prefers the hosts that it can share with others.
+    pub followed_match: Option<FollowedMatch>,
 }
 
 impl PlacementRequest {
@@ -139,22 +142,43 @@ impl Placement {
         if request.purpose == Purpose::Primary {
             return self.choose_primary(now, request);
         }
-        let mut random = self.random.fork();
+        self.update_follower_sets();
+        let (mut random, purpose) = (self.random.fork(), request.purpose);
         let candidates = self.list_replica_candidates(now, request);
-        if request.purpose == Purpose::Backup && candidates.is_empty() {
+        if purpose == Purpose::Backup && candidates.is_empty() {
             self.record_memory_shortage(now, request);
             return None;
         }
-        if request.purpose.get_rank() == Rank::SecondSpare {
-            return sample_by_capacity(&mut random, &candidates)
-                .map(|it| it.record.identity.clone());
-        }
-        let host = if now >= self.repairs_end_at {
-            sample_for_balance(&mut random, &candidates, request.purpose)
-        } else {
-            sample_for_burst(&mut random, &candidates, request.purpose)
+        let mut sample_host = |hosts: &[_]| match purpose.get_rank() {
+            Rank::SecondSpare => sample_by_capacity(&mut random, hosts),
+            _ if now >= self.repairs_end_at => sample_for_balance(&mut random, hosts, purpose),
+            _ => sample_for_burst(&mut random, hosts, purpose),
         };
-        self.record_choice(now, request, host?.record.identity.agent)
+        let mut host = sample_host(&candidates)?;
+        if matches!(purpose, Purpose::FirstBackup | Purpose::Spare | Purpose::SecondSpare)
+            && let Some((sets, followed)) =
+                self.follower_sets.as_ref().zip(request.followed_match.as_ref())
+        {
+            let set_hosts = sets.select_hosts(followed, &candidates);
+            if set_hosts.iter().all(|it| it.get_agent() != host.get_agent()) {
+                let set_host = sample_host(&set_hosts);
+                host = set_host.filter(|it| keeps_balance(it, host, purpose)).unwrap_or(host);
+            }
+        }
+        match purpose.get_rank() {
+            Rank::SecondSpare => Some(host.record.identity.clone()),
+            _ => self.record_choice(now, request, host.get_agent()),
+        }
+    }
+
+    fn update_follower_sets(&mut self) {
+        let local = self.get_local_host();
+        let shard_count = local.get_reported_load().cpu.shard_count.max(1) as usize;
+        if self.follower_sets.as_ref().is_none_or(|it| it.get_shard_count() != shard_count) {
+            let partners = self.list_partners().collect();
+            self.follower_sets =
+                Some(FollowerSets::new(&local.record.identity, partners, shard_count));
+        }
     }
 
     /// Chooses the primary of a match that an agent of another cell has admitted and sent to this one.

@@ -13,6 +13,7 @@ mod cpu_admission;
 mod cpu_meter;
 mod cpu_moves;
 mod crowding;
+mod follower_sets;
 mod host;
 mod imbalance;
 pub mod planner;
@@ -40,6 +41,8 @@ pub use self::cpu_admission::CpuShortage;
 pub use self::cpu_meter::{
     CPU_SAMPLE_INTERVAL, CpuMeter, CpuSample, ProcessSample, ReplicaCpu, ShardSample,
 };
+pub use self::follower_sets::FollowedMatch;
+use self::follower_sets::FollowerSets;
 use self::host::Host;
 use self::imbalance::ImbalanceTracker;
 pub use self::rebalance::{MovableMember, RebalanceAdvice};
@@ -87,6 +90,8 @@ pub struct Placement {
     hosts: BTreeMap<AgentId, Host>,
     partners: Vec<AgentId>,
     are_partners_outdated: bool,
+    /// Absent until a choice needs those of the present partners.
+    follower_sets: Option<FollowerSets>,
     /// The number of zones that the hosts of this compatibility class declare.
     zone_count: usize,
     /// The time of the latest scan of the liveness records.
@@ -118,6 +123,7 @@ impl Placement {
             hosts: BTreeMap::from([(local_agent, Host::new(local_record, HostTime::default()))]),
             partners: Vec::new(),
             are_partners_outdated: false,
+            follower_sets: None,
             zone_count: 0,
             scanned_at: now,
             needs_confirmation_scan: false,
@@ -261,6 +267,7 @@ impl Placement {
         self.zone_count = zones.collect::<BTreeSet<_>>().len();
         let local_cell = self.get_local_host().get_cell_key();
         self.partners.clear();
+        self.follower_sets = None;
         for (&agent, host) in &mut self.hosts {
             host.is_partner = agent != self.local_agent && host.get_cell_key() == local_cell;
             self.partners.extend(host.is_partner.then_some(agent));

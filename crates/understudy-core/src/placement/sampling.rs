@@ -16,7 +16,7 @@ const TRANSFERS_PER_LINK_LEVEL: u32 = 7;
 
 /// Returns how busy the link of `host` is, if the choice starts a transfer to it. An empty host is the
 /// favourite of every agent, and copies to it would otherwise hold up the queues of all of them.
-fn get_link_level(host: &Host, purpose: Purpose) -> u32 {
+pub(super) fn get_link_level(host: &Host, purpose: Purpose) -> u32 {
     match purpose {
         Purpose::Primary => 0,
         _ => host.get_reported_load().incoming_transfer_count / TRANSFERS_PER_LINK_LEVEL,

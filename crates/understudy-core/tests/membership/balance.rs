@@ -38,6 +38,8 @@ fn assert_refilled(workload: &Workload, host: usize, matches_per_host: usize) {
 fn balances_cells_whose_agents_scan_in_phase() {
     for seed in 1..=4 {
         let mut workload = Workload::new(400, 400, 110, seed);
+        // Any change in the order of the random draws changes the remote starts; see journal/follower-sets.md.
+        workload.fleet.uses_follower_sets = false;
         workload.start_matches(60_000, 650);
         let remote_count = workload.remote_start_count;
         workload.fleet.assert_balanced(&format!("seed {seed}, {remote_count} remote starts"));
@@ -74,6 +76,7 @@ fn uses_one_delegate_in_each_other_cell() {
         memory_bytes: 0,
         avoid_racks: Vec::new(),
         exclude_agents: Vec::new(),
+        followed_match: None,
     };
     let placement = &mut fleet.placements[0];
     let mut agents: BTreeSet<_> =

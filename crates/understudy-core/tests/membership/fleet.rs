@@ -6,10 +6,11 @@ use std::time::Duration;
 use understudy_core::detector::{PeerHealth, PeerReport};
 use understudy_core::placement::planner::{Replacement, list_other_hosts};
 use understudy_core::placement::{
-    CpuCost, MovableMember, Placement, PlacementRequest, Purpose, Rank, RebalanceAdvice, ReplicaCpu,
+    CpuCost, FollowedMatch, MovableMember, Placement, PlacementRequest, Purpose, Rank,
+    RebalanceAdvice, ReplicaCpu,
 };
 use understudy_protocol::heartbeat::{HostStatus, ShardAccess};
-use understudy_protocol::ids::AgentId;
+use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::{CpuLoad, HostLiveness, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
@@ -50,6 +51,8 @@ pub struct Fleet {
     pub idle_cpu: Vec<CpuLoad>,
     /// The transfers that host 1 reports to be receiving.
     pub incoming_transfer_count: u32,
+    /// Whether choices name their match, and so prefer some of the equally suitable hosts.
+    pub uses_follower_sets: bool,
     pub now: HostTime,
 }
 
@@ -74,6 +77,7 @@ impl Fleet {
             shard_accesses: vec![ShardAccess::default(); records.len()],
             reports_spare_memory: false,
             idle_cpu: vec![CpuLoad::default(); records.len()],
+            uses_follower_sets: true,
             now: HostTime(0),
             records,
         };
@@ -155,6 +159,11 @@ impl Fleet {
         Purpose::Replacement(Replacement::new(Rank::from_index(index), hosts[index], &other_hosts))
     }
 
+    /// Returns the identifier that the choices use until a further match has started.
+    pub fn get_next_match_id(&self) -> MatchId {
+        MatchId(fastrand::Rng::with_seed(self.matches.len() as u64).u64(..))
+    }
+
     /// Chooses a host from `host`, away from the hosts and racks of `members`.
     pub fn choose_host(
         &mut self,
@@ -182,6 +191,10 @@ impl Fleet {
                 .map(|&member| self.records[member].identity.get_rack())
                 .collect(),
             exclude_agents: excluded_hosts.map(|&host| AgentId(host as u64)).collect(),
+            followed_match: self.uses_follower_sets.then(|| FollowedMatch {
+                id: self.get_next_match_id(),
+                follower_agents: members.iter().skip(1).map(|&it| AgentId(it as u64)).collect(),
+            }),
         };
         let mut agent = self.placements[host].choose_host(self.now, &request)?.agent;
         if purpose == Purpose::Primary && !self.placements[host].is_in_cell(agent) {

@@ -51,8 +51,13 @@ fn create_placement_from_records(mut records: Vec<HostRecord>, counts: &[[u32; 3
 }
 
 pub fn choose_host(placement: &mut Placement, purpose: Purpose, memory_bytes: u64) -> Option<u64> {
-    let request =
-        PlacementRequest { purpose, memory_bytes, avoid_racks: vec![], exclude_agents: vec![] };
+    let request = PlacementRequest {
+        purpose,
+        memory_bytes,
+        avoid_racks: vec![],
+        exclude_agents: vec![],
+        followed_match: None,
+    };
     placement.choose_host(HostTime(0), &request).map(|host| host.agent.0)
 }
 
@@ -146,6 +151,7 @@ fn search_repair_host(
         memory_bytes: match_count * MATCH_MEMORY_BYTES,
         avoid_racks: vec![],
         exclude_agents: vec![],
+        followed_match: None,
     };
     let mut move_count = 0;
     let host = (0..10 * second_count).find_map(|_| {
@@ -193,6 +199,7 @@ fn find_asked_host(mut placement: Placement) -> Option<u64> {
         memory_bytes: 90,
         avoid_racks: vec![],
         exclude_agents: vec![],
+        followed_match: None,
     };
     let mut now = HostTime(0);
     for _ in 0..10 {

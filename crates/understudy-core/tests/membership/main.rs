@@ -8,6 +8,7 @@ mod cpu;
 mod cpu_meter;
 mod detection;
 mod fleet;
+mod follower_sets;
 mod known_issues;
 mod large_matches;
 mod network;

@@ -43,7 +43,7 @@ pub struct PeerSockets {
 
 /// Returns the index of the socket that receives the packets of `match_id`.
 pub fn get_shard_index(match_id: MatchId, shard_count: usize) -> usize {
-    match_id.0 as u32 as usize % shard_count
+    match_id.get_shard_index(shard_count)
 }
 
 /// Binds the player port: `shard_count` non-blocking sockets, of which socket `i` receives the

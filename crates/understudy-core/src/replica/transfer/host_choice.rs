@@ -11,7 +11,7 @@ use understudy_protocol::time::HostTime;
 use super::{Failure, Transfers};
 use crate::detector::PeerHealth;
 use crate::placement::planner::Replacement;
-use crate::placement::{PlacementRequest, Purpose, Rank};
+use crate::placement::{FollowedMatch, PlacementRequest, Purpose, Rank};
 use crate::quorum::{CopyRequest, LearnerRequest};
 use crate::replica::environment::Environment;
 use crate::transfer::{Refusal, UNSTAGED_LIFETIME};
@@ -171,6 +171,10 @@ impl HostChooser {
             memory_bytes: search.descriptor.memory_request_bytes,
             avoid_racks: search.staying_hosts.iter().map(|host| host.get_rack()).collect(),
             exclude_agents: search.excluded_hosts.iter().map(|host| host.agent).collect(),
+            followed_match: Some(FollowedMatch {
+                id: search.descriptor.id,
+                follower_agents: search.staying_hosts.iter().skip(1).map(|it| it.agent).collect(),
+            }),
         };
         let retry_delay = match purpose {
             Purpose::Backup => Duration::ZERO,
