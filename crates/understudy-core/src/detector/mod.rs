@@ -330,7 +330,9 @@ impl Detector {
             let shares_match = peer.shares_match();
             let is_round_due =
                 is_round_due || (is_member_round_due && shares_match && is_takeover_early);
-            if let Some(report) = peer.poll_report(now, active_now, is_round_due, status) {
+            if let Some(report) =
+                peer.poll_report(now, active_now, self.base_timeout, is_round_due, status)
+            {
                 let introduction =
                     peer.needs_introduction().then(|| Box::new(self.local_record.clone()));
                 let body = HeartbeatBody::Report(HeartbeatReport { introduction, ..report });

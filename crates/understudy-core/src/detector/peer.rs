@@ -29,6 +29,9 @@ const LOSS_WINDOW_REPORT_COUNT: u16 = 32;
 /// One gap counts as this many lost reports at most, so that an outage does not look like loss.
 const MAX_GAP_REPORT_COUNT: u64 = 4;
 
+/// A path is below this rate once it has lost none of about the latest 110 reports.
+const LOSSLESS_RATE: u16 = 64;
+
 /// A path is lossy above 20%. Probes make a false failure negligible below that.
 const LOSSY_RATE: u16 = u16::MAX / 5;
 
@@ -239,13 +242,15 @@ impl Peer {
         &mut self,
         now: HostTime,
         active_now: HostTime,
+        base_timeout: Duration,
         is_round_due: bool,
         status: HostStatus,
     ) -> Option<HeartbeatReport> {
         let has_elapsed = |interval| self.last_sent_at.is_none_or(|time| now - time >= interval);
         let is_probe = self.is_watched()
             && (self.latest_report.is_none()
-                || self.get_silence(active_now) >= self.intervals.probed_silence);
+                || self.get_silence(active_now)
+                    >= self.get_probed_silence(active_now, base_timeout));
         let is_due = if self.health == PeerHealth::Failed {
             let is_recent = self.get_silence(active_now) < RECENT_FAILURE_SILENCE;
             (is_round_due && is_recent) || has_elapsed(FAILED_PROBE_INTERVAL)
@@ -274,6 +279,16 @@ impl Peer {
         })
     }
 
+    /// Returns the silence from which the peer is probed. A probe replaces a lost report, but it queues behind a
+    /// delayed one. So on a path that only delays them, probes begin at a share of the timeout that the delays have raised.
+    fn get_probed_silence(&self, active_now: HostTime, base_timeout: Duration) -> Duration {
+        let min_silence = self.intervals.probed_silence;
+        match self.get_loss_rate() < LOSSLESS_RATE {
+            true => min_silence.max(self.get_takeover_timeout(active_now, base_timeout) * 3 / 10),
+            false => min_silence,
+        }
+    }
+
     /// Returns the time until a probe or a verdict may be due.
     pub(super) fn get_probe_delay(
         &self,
@@ -281,7 +296,8 @@ impl Peer {
         base_timeout: Duration,
     ) -> Option<Duration> {
         self.is_evaluated().then(|| {
-            let probe_delay = (self.intervals.probed_silence)
+            let probe_delay = self
+                .get_probed_silence(active_now, base_timeout)
                 .saturating_sub(self.get_silence(active_now))
                 .max(self.intervals.probe);
             let failure_at = self.last_received_at + self.get_timeout(active_now, base_timeout);
@@ -320,9 +336,13 @@ impl Peer {
         self.last_received_at - self.acknowledged_at >= base_timeout * 3 / 5
     }
 
+    /// Returns the higher loss rate of the two directions.
+    fn get_loss_rate(&self) -> u16 {
+        self.loss_rate.max(self.get_latest_report().map_or(0, |report| report.loss_rate))
+    }
+
     pub(super) fn is_lossy(&self) -> bool {
-        let reverse_rate = self.get_latest_report().map_or(0, |report| report.loss_rate);
-        self.loss_rate.max(reverse_rate) > LOSSY_RATE
+        self.get_loss_rate() > LOSSY_RATE
     }
 
     pub(super) fn is_watched(&self) -> bool {

@@ -65,6 +65,13 @@ impl Node {
             .then(|| self.state.log.find_record(step))?
     }
 
+    /// Sets whether the backup of this primary keeps its role while it is only occasionally late, for this epoch.
+    pub fn set_backup_retention(&mut self, is_enabled: bool) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.set_backup_retention(is_enabled);
+        }
+    }
+
     /// Makes each batch of a lazy follower due as soon as its steps are released, or withdraws that.
     pub fn set_execution_request(&mut self, is_requested: bool) {
         self.state.is_execution_requested = is_requested;

@@ -29,7 +29,7 @@ pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
 
 /// The longest time for which steps without output lack a digest entry: a little over a tick.
 pub(super) const MAX_DIGEST_DELAY: Duration = from_milliseconds(40);
-/// The time beyond a round trip after which a further verifier is named.
+/// The least time beyond a round trip after which a further verifier is named.
 pub(super) const VERIFICATION_TIMEOUT: Duration = from_milliseconds(2);
 /// The usual interval between the batches of a lazy follower, and the time that one should take at most.
 pub(super) const BATCH_INTERVAL: Duration = from_milliseconds(100);
@@ -108,6 +108,16 @@ const _: () = {
 pub(super) fn compute_retry_delay(response_time: Duration, attempt_count: u32) -> Duration {
     let delay = response_time.max(MIN_RETRY_DELAY);
     (delay * (1 << attempt_count.min(4))).min(delay.max(MAX_RETRY_DELAY))
+}
+
+/// Returns the end of a `timeout` for an answer. A long one is extended by up to a quarter, to a time that the
+/// other matches in the late datagram share, so that their next messages share one too.
+pub(super) fn compute_answer_deadline(started_at: HostTime, timeout: Duration) -> HostTime {
+    if timeout < 2 * MIN_RETRY_DELAY {
+        return started_at + timeout;
+    }
+    let granularity = 1 << (timeout.as_nanos() as u64 / 4).ilog2();
+    HostTime((started_at + timeout).0.next_multiple_of(granularity))
 }
 
 /// Returns the interval before the next batch, after one of `interval` that has taken `duration`. A wait for a
@@ -234,6 +244,21 @@ mod tests {
                 let is_expected = expected_milliseconds.contains(&interval.as_millis());
                 assert!(index < 50 || is_expected, "{interval:?} at {cost_microseconds}");
             }
+        }
+    }
+
+    #[test]
+    fn only_long_timeouts_for_answers_share_their_deadlines() {
+        for (timeout_milliseconds, expected_count) in [(3, 10), (8, 2), (40, 1)] {
+            let timeout = from_milliseconds(timeout_milliseconds);
+            let start_times = (0..10).map(|index| HostTime(index * 100_000));
+            let mut deadlines: Vec<_> =
+                start_times.clone().map(|it| compute_answer_deadline(it, timeout)).collect();
+            for (started_at, deadline) in start_times.zip(&deadlines) {
+                assert!((timeout..=timeout * 5 / 4).contains(&(*deadline - started_at)));
+            }
+            deadlines.dedup();
+            assert_eq!(deadlines.len(), expected_count, "{timeout:?}");
         }
     }
 

@@ -300,6 +300,7 @@ impl Replica {
     /// Makes the ticks of a primary converge on `phase` within 50 ticks, or leaves them as they are.
     pub fn set_tick_phase(&mut self, phase: Option<TickPhase>) {
         self.sequencer.aligner.phase = phase;
+        self.node.set_backup_retention(phase.is_some_and(|phase| phase.is_shared));
     }
 
     /// Returns how long an input for this replica may wait in the socket buffer of its host. A driver

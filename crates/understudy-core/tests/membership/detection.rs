@@ -521,3 +521,20 @@ fn hosts_with_different_timeouts_do_not_suspect_each_other() {
     let failed_at = network.find_verdict(0, 3, Failed).unwrap();
     assert!(failed_at <= 110, "failed after {failed_at} ms");
 }
+
+#[test]
+fn stalls_that_have_raised_the_timeout_draw_few_probes_unless_the_path_loses_packets() {
+    for (loss_probability, expects_probes) in [(0.0, false), (0.05, true)] {
+        let mut network = create_cell(DEFAULT_TIMEOUT, 2, 2, 1);
+        network.set_host_paths(0, create_lossy_path(loss_probability));
+        network.pause_host(0, 50);
+        network.run_for(1_000);
+        network.probe_count = 0;
+        for _ in 0..20 {
+            network.pause_host(0, 14);
+            network.run_for(103);
+        }
+        let count = network.probe_count;
+        assert_eq!(count >= 20, expects_probes, "{count} at a loss of {loss_probability}");
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use understudy_core::detector::{Detector, POLL_INTERVAL, PeerHealth};
-use understudy_protocol::heartbeat::Heartbeat;
+use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostRecord;
 use understudy_protocol::time::HostTime;
@@ -36,6 +36,7 @@ pub struct Network {
     pub paths: Vec<Vec<PathConditions>>,
     pub verdicts: Vec<HealthChange>,
     pub sent_count: u64,
+    pub probe_count: u64,
     pub random: fastrand::Rng,
     millisecond: u64,
     wake_times: Vec<HostTime>,
@@ -66,6 +67,7 @@ impl Network {
             paths: vec![vec![PathConditions::default(); host_count]; host_count],
             verdicts: Vec::new(),
             sent_count: 0,
+            probe_count: 0,
             random,
             millisecond: 20,
             wake_times: vec![HostTime(0); host_count],
@@ -145,6 +147,8 @@ impl Network {
             let receiver = usize::from(destination.port());
             let path = self.paths[host][receiver];
             self.sent_count += 1;
+            self.probe_count +=
+                u64::from(matches!(&heartbeat.body, HeartbeatBody::Report(it) if it.is_probe));
             if self.random.f64() >= path.loss_probability {
                 let delay = path.delay_milliseconds + self.random.u64(..=path.jitter_milliseconds);
                 let key = (self.millisecond + 1 + delay, self.sent_count);

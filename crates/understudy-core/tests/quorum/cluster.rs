@@ -27,6 +27,8 @@ pub struct Parameters {
     pub member_count: usize,
     /// The one-way delay of a datagram. Up to a quarter is added.
     pub latency: u64,
+    /// Hosts forward their datagrams only at intervals of this length, at a random time in each.
+    pub jitter: u64,
     /// The percentages of all datagrams that are lost, duplicated, and delayed by up to 100 ms.
     pub loss_percentage: u32,
     pub duplication_percentage: u32,
@@ -50,6 +52,7 @@ impl Default for Parameters {
             host_count: 7,
             member_count: 4,
             latency: 200 * MICROSECOND,
+            jitter: 0,
             loss_percentage: 0,
             duplication_percentage: 0,
             delay_percentage: 0,
@@ -198,6 +201,11 @@ impl Cluster {
             }
             // Datagrams that are sent together keep their order, unless they are delayed.
             let mut delay = latency + self.now.wrapping_mul(1 + receiver as u64) % (latency / 4);
+            if let Some(index) = self.now.checked_div(self.parameters.jitter) {
+                let jitter = self.parameters.jitter;
+                let offset = fastrand::Rng::with_seed(index * 100 + sender as u64).u64(..jitter);
+                delay += (index + 1) * jitter + offset - self.now;
+            }
             if self.random.u32(..100) < delay_percentage {
                 delay += self.random.u64(..100 * MILLISECOND) >> self.random.u32(..8);
             }

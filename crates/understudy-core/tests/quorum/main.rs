@@ -6,6 +6,7 @@ mod cluster;
 mod cost;
 mod driver;
 mod faults;
+mod jitter;
 mod known_issues;
 mod network;
 mod program;

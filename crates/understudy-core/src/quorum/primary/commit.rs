@@ -1,7 +1,6 @@
 //! Appends records and digest entries, names their verifiers, and releases them.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use understudy_protocol::ids::{ReplicaId, Step};
 use understudy_protocol::replication::{DigestEntry, Entry, ProgramState};
@@ -14,7 +13,9 @@ use crate::quorum::members::{JointQuorum, MemberSet};
 use crate::quorum::process::StepResult;
 use crate::quorum::release::find_binding_digest;
 use crate::quorum::state::ReplicaState;
-use crate::quorum::timers::{MAX_DIGEST_DELAY, Timer, VERIFICATION_TIMEOUT};
+use crate::quorum::timers::{
+    MAX_DIGEST_DELAY, Timer, VERIFICATION_TIMEOUT, compute_answer_deadline,
+};
 
 /// Returns the last digest entry that may have been released, by the reports of `followers`.
 pub(super) fn find_binding_digest_with(
@@ -125,6 +126,10 @@ impl Primary {
         self.list_verifiers().filter(|it| predicate(it)).min_by_key(get_rank).map(Progress::get_id)
     }
 
+    pub fn set_backup_retention(&mut self, is_enabled: bool) {
+        self.backup_retention.is_enabled = is_enabled;
+    }
+
     pub(super) fn choose_backup(&mut self) {
         if !self.list_verifiers().any(|follower| Some(follower.get_id()) == self.backup) {
             self.backup = self.find_best_verifier(|_| true);
@@ -224,7 +229,9 @@ impl Primary {
         state.attest_digest(&digest);
         (state.released, state.released_step) = (Some(digest), digest.entry.step);
         let backup = self.backup.and_then(|backup| self.find_follower(backup));
-        if backup.and_then(Progress::get_process).is_none_or(|it| it.step < digest.entry.step) {
+        let is_late =
+            backup.and_then(Progress::get_process).is_none_or(|it| it.step < digest.entry.step);
+        if !self.backup_retention.record_release(is_late) {
             self.backup = Some(digest.entry.verifier);
             self.choose_backup();
         }
@@ -267,26 +274,26 @@ impl Primary {
         let named_at = self.list_verifiers().filter(|it| is_named(it)).filter_map(|follower| {
             self.pending_digests.find_first_request(follower.get_id(), step)
         });
-        let timeout = self.compute_verification_timeout();
-        let deadline = named_at.max().map_or(now, |named_at| named_at + timeout);
+        let deadline = named_at.max().map_or(now, |it| self.compute_verification_deadline(it));
         state.timers.set_timer(Timer::Verification, deadline);
         if let Some(verifier) = self.find_best_verifier(|it| now >= deadline && !is_named(it)) {
             self.deferred_follower = None;
             self.append_digest(now, state, verifier);
-            state.timers.set_timer(Timer::Verification, now + timeout);
+            state.timers.set_timer(Timer::Verification, self.compute_verification_deadline(now));
         }
     }
 
-    /// Returns the time after which the answer to a digest entry is late.
-    pub(super) fn compute_verification_timeout(&self) -> Duration {
-        let round_trip = self.list_verifiers().map(|it| it.round_trip.mean).min();
-        round_trip.unwrap_or(Duration::ZERO) + VERIFICATION_TIMEOUT
+    /// Returns when the answer to a digest entry of `appended_at` is late. That follows the best path, so the
+    /// jitter of one follower does not postpone it.
+    pub(super) fn compute_verification_deadline(&self, appended_at: HostTime) -> HostTime {
+        let timeouts = self.list_verifiers().map(|it| it.round_trip.get_verification_timeout());
+        compute_answer_deadline(appended_at, timeouts.min().unwrap_or(VERIFICATION_TIMEOUT))
     }
 
     /// Returns whether the oldest digest entry lacks a commit quorum, and is not late yet.
     pub fn is_awaiting_commit(&self, now: HostTime, state: &ReplicaState) -> bool {
         self.pending_digests.get_oldest().is_some_and(|oldest| {
-            now < oldest.appended_at + VERIFICATION_TIMEOUT
+            now < self.compute_verification_deadline(oldest.appended_at)
                 && state.timers.is_running(Timer::Verification, now)
                 && self.followers.iter().all(Progress::is_stream_complete)
                 && self.find_quorum_value(u64::MAX, Progress::get_matched_offset)

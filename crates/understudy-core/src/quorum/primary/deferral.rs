@@ -14,7 +14,7 @@ use crate::quorum::timers::{KEEPALIVE_INTERVAL, MAX_DIGEST_DELAY, QUORUM_TIMEOUT
 /// The bound on the bytes that the deferred follower lacks. A takeover sends them while players wait.
 const MAX_DEFERRED_BYTES: u64 = 16 << 10;
 
-/// A follower counts as farther than another if its round trip is longer by more than this.
+/// A follower counts as farther than another if its round trip is longer by more than this, and than their jitter explains.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_micros(500);
 
 impl Progress {
@@ -50,7 +50,9 @@ impl Primary {
             let has_loss = now - it.lost_at < QUORUM_TIMEOUT;
             (it.is_answer_outstanding(), has_loss, it.round_trip.mean + tolerance)
         };
-        let is_worse = get_rank(earlier, Duration::ZERO) > get_rank(later, ROUND_TRIP_TOLERANCE);
+        let jitter = earlier.round_trip.deviation.min(later.round_trip.deviation);
+        let tolerance = ROUND_TRIP_TOLERANCE.max(2 * jitter);
+        let is_worse = get_rank(earlier, Duration::ZERO) > get_rank(later, tolerance);
         Some(if is_worse { earlier } else { later })
     }
 
@@ -75,7 +77,7 @@ impl Primary {
                     && self.can_defer_follower(state)
             })
             .map(|follower| match self.pending_digests.get_oldest() {
-                Some(oldest) => oldest.appended_at + self.compute_verification_timeout(),
+                Some(oldest) => self.compute_verification_deadline(oldest.appended_at),
                 None => follower.get_batch_time() + MAX_DIGEST_DELAY,
             });
         match deadline.filter(|deadline| now < *deadline) {

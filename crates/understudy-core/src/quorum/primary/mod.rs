@@ -1,5 +1,6 @@
 //! The primary of an epoch, once it has adopted the highest log of a seal quorum.
 
+mod backup_retention;
 mod certification;
 mod change;
 mod commit;
@@ -23,6 +24,7 @@ use understudy_protocol::records::Member;
 use understudy_protocol::replication::{Body, Departure, DriftCounts, Entry, TakeoverCause};
 use understudy_protocol::time::HostTime;
 
+use self::backup_retention::BackupRetention;
 use self::change::Change;
 use self::copies::Copies;
 pub use self::drift::DriftSteps;
@@ -79,6 +81,7 @@ pub(super) struct Primary {
     /// The other members, and the learners.
     followers: Vec<Progress>,
     backup: Option<ReplicaId>,
+    backup_retention: BackupRetention,
     /// The lazy follower that gets the log in batches.
     deferred_follower: Option<ReplicaId>,
 
@@ -168,6 +171,7 @@ impl Primary {
             quorum: JointQuorum { current: state.get_members(), proposed: None },
             followers,
             backup: None,
+            backup_retention: BackupRetention::default(),
             deferred_follower: None,
             last_digest: binding,
             pending_digests: PendingDigests::default(),

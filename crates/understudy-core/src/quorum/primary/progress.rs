@@ -17,7 +17,7 @@ use crate::quorum::log::{Log, LoggedDigest};
 use crate::quorum::receiver::WINDOW_BYTES;
 use crate::quorum::timers::{
     FAILURE_CONFIRMATION_TIMEOUT, KEEPALIVE_INTERVAL, MAX_CATCH_UP_TIME, MAX_LEASE_DURATION,
-    MAX_RETRY_DELAY, SILENCE_TIMEOUT, compute_retry_delay,
+    MAX_RETRY_DELAY, SILENCE_TIMEOUT, compute_answer_deadline, compute_retry_delay,
 };
 
 /// The bytes that a timeout sends again. The answer shows whether more are missing.
@@ -461,7 +461,10 @@ impl Progress {
         match self.condition {
             _ if !self.is_answer_outstanding() => requested_at + KEEPALIVE_INTERVAL,
             Condition::Silent => self.retry_timer_started_at + KEEPALIVE_INTERVAL,
-            _ => self.retry_timer_started_at + compute_retry_delay(response_time, self.retry_count),
+            _ => compute_answer_deadline(
+                self.retry_timer_started_at,
+                compute_retry_delay(response_time, self.retry_count),
+            ),
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use understudy_protocol::time::HostTime;
 
-use crate::quorum::timers::{MAX_BURST_LEASE_DURATION, MAX_LEASE_DURATION};
+use crate::quorum::timers::{MAX_BURST_LEASE_DURATION, MAX_LEASE_DURATION, VERIFICATION_TIMEOUT};
 
 /// A smoothed round-trip time and its mean deviation, as in RFC 6298.
 #[derive(Debug, Default)]
@@ -17,6 +17,12 @@ pub(super) struct RoundTrip {
 }
 
 impl RoundTrip {
+    /// Returns the time after which an answer on this path is late. Ordinary jitter must not exceed it: each late
+    /// answer costs further messages and a wake-up of a lazy process, and so adds to the jitter of busy hosts.
+    pub fn get_verification_timeout(&self) -> Duration {
+        self.mean + VERIFICATION_TIMEOUT.max(4 * self.deviation)
+    }
+
     /// Returns a lease that outlasts its request, also if a queue has just formed on the path. An answer
     /// has been outstanding for `waiting_time`.
     pub fn get_lease_duration(&self, waiting_time: Duration) -> Duration {
