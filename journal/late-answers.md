@@ -49,6 +49,7 @@ Two copies of one build differed by about 1%. Figures are for one match and tick
 
 - The timeout of a verifier is the least among all paths, so one slow follower does not extend it. Where all paths have jitter, the first tick after the death of a backup waits longer for another verifier.
 - The backup of a tick group keeps its role until it is late for 8 of 32 releases. Each of those is about 2 ms late on a quiet network. Other matches still change it at once.
+  The role returns to the second member of the record at once in a new group, and 10 s after such a loss. A start or a takeover would otherwise leave the matches of one set with three backups.
 - While most processes of a batch are late, its timeout doubles, up to 8 ms more. A slow minority never extends it. On such a host the early members wait for the last.
 - Probes begin later only on a path that has lost nothing for a second, at 30% of the timeout that its delays have raised.
 

@@ -126,6 +126,16 @@ impl Primary {
         self.list_verifiers().filter(|it| predicate(it)).min_by_key(get_rank).map(Progress::get_id)
     }
 
+    /// Returns the first follower in the record, if it is not the backup and would be as prompt as that.
+    fn find_returning_backup(&self, state: &ReplicaState) -> Option<ReplicaId> {
+        let replica = state.configuration.members.get(1)?.replica;
+        let backup = self.find_follower(self.backup.filter(|backup| *backup != replica)?)?;
+        let follower = self.list_verifiers().find(|it| it.get_id() == replica)?;
+        let is_prompt = !follower.is_answer_outstanding()
+            && follower.round_trip.mean < backup.round_trip.get_verification_timeout();
+        is_prompt.then_some(replica)
+    }
+
     pub fn set_backup_retention(&mut self, is_enabled: bool) {
         self.backup_retention.is_enabled = is_enabled;
     }
@@ -231,9 +241,11 @@ impl Primary {
         let backup = self.backup.and_then(|backup| self.find_follower(backup));
         let is_late =
             backup.and_then(Progress::get_process).is_none_or(|it| it.step < digest.entry.step);
-        if !self.backup_retention.record_release(is_late) {
+        if !self.backup_retention.record_release(now, is_late) {
             self.backup = Some(digest.entry.verifier);
             self.choose_backup();
+        } else if self.backup_retention.is_return_due(now) {
+            self.backup = self.find_returning_backup(state).or(self.backup);
         }
         self.measure_commit_delay(now, oldest.delivered_at.unwrap_or(now) - oldest.appended_at);
     }
