@@ -256,6 +256,12 @@ impl Node {
         }
     }
 
+    /// Like [`Self::are_members_stable`], but ignores learners on failed hosts. Those stay for 15 s, in which
+    /// crowded members would risk the match.
+    pub fn can_move_member(&self) -> bool {
+        self.get_primary().is_some_and(Primary::can_move_member)
+    }
+
     /// Handles the end of the transfer for request `id`. It `is_delivered` if the target has loaded it.
     pub fn finish_copy(&mut self, now: HostTime, id: u64, is_delivered: bool) {
         if let Role::Primary(primary) = &mut self.role {

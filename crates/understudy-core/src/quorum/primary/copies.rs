@@ -203,9 +203,14 @@ impl Primary {
     }
 
     pub fn are_members_stable(&self) -> bool {
+        self.can_move_member() && !self.followers.iter().any(|it| self.is_learner(it))
+    }
+
+    pub fn can_move_member(&self) -> bool {
         self.copies.current.is_none()
             && self.change.is_none()
             && (self.followers.iter())
+                .filter(|it| !(self.is_learner(it) && it.has_host_failed))
                 .all(|it| !self.is_learner(it) && self.can_verify(it) && it.departure.is_none())
     }
 

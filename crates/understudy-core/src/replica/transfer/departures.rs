@@ -253,7 +253,7 @@ impl Replica {
             }
             if self.transfers.departures.planned_move.is_none()
                 && self.get_epoch() > Epoch(0)
-                && self.node.are_members_stable()
+                && self.node.can_move_member()
             {
                 let members = &self.node.get_configuration().members;
                 (self.transfers.hosts.exempt_host)
