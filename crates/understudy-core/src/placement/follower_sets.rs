@@ -55,7 +55,11 @@ impl FollowerSets {
             }
             members[1..].iter().map(|member| member.agent).collect()
         };
-        let set_count = partners.len().div_ceil(SET_SIZE).next_multiple_of(shard_count);
+        // Fewer partners leave so few combinations that independent choices are often equal too.
+        let set_count = match partners.len() >= 2 * SET_SIZE {
+            true => partners.len().div_ceil(SET_SIZE).next_multiple_of(shard_count),
+            false => 0,
+        };
         Self { shard_count, sets: (0..set_count).map(create_set).collect() }
     }
 

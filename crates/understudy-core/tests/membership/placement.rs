@@ -230,18 +230,14 @@ fn leaves_the_cell_only_when_it_has_no_room() {
 
 #[test]
 fn second_spare_goes_to_the_rack_with_the_fewest_replicas_of_its_match() {
-    let create_fleet = |rack_count| Fleet {
-        uses_follower_sets: false,
-        ..Fleet::new(create_records(6, rack_count), 1)
-    };
-    let mut fleet = create_fleet(2);
+    let mut fleet = Fleet::new(create_records(6, 2), 1);
     assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [3, 5]);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 3]), [2, 4]);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [3, 5]);
     // The loss of a rack with three of four members would leave no seal quorum.
     assert_eq!(fleet.choose_other_host(0, Purpose::SecondSpare, &[0, 1, 3], &[2, 4]), None);
 
-    let mut fleet = create_fleet(3);
+    let mut fleet = Fleet::new(create_records(6, 3), 1);
     assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [4, 5]);
 }
 

@@ -341,6 +341,14 @@ impl World {
                 "member {index} in slot {} is not settled",
                 members[index]
             );
+            // It asks to leave until then, and a host that has noticed the end sooner can replace it.
+            let agent = slot.get_replica().get_node().get_identity().host.agent;
+            check!(
+                (self.hosts[slot.host].agent.iter())
+                    .all(|it| it.placement.list_isolated_agents().all(|(it, _)| it != agent)),
+                Recovery,
+                "member {index} has not noticed that it reaches the arbiter again"
+            );
         }
         let host_count = self.hosts.iter().filter(|host| host.accepts_any_member()).count();
         let member_count = state.plan.copies.get_member_count();

@@ -11,7 +11,7 @@ use crate::large_matches::check_race_of_members;
 use crate::plans::plan_fault;
 use crate::quorum_promises::count_losses_after_drift;
 use crate::spares::{START, run_with_replay};
-use crate::variants::{run_choices, run_variants, run_with_trace};
+use crate::variants::{run_choices, run_with_trace};
 
 /// Like `assert_freeze`, with a message that begins with `issue_id`.
 fn assert_freeze_of_issue(issue_id: &str, outcomes: &[Outcome], max_milliseconds: u64) {
@@ -43,13 +43,16 @@ fn race_of_two_members_with_staged_pages_takes_one_failover() {
 #[test]
 #[should_panic(expected = "CP1: the freeze exceeds")]
 fn only_follower_that_spins_after_a_slow_tick_is_replaced_on_its_host() {
-    let stop = Fault::DamageSpare(SpareDamage::Spinning);
-    let faults = [plan_fault(START, Primary, Fault::Crash, 0), plan_fault(3_400, Spare, stop, 0)];
-    let outcomes = run_variants(3, &faults, |scenario| {
-        scenario.matches[0].copies = Copies::Three;
-        scenario.matches[0].slow_tick = Some((8, 2_600 * MILLISECOND));
-    });
-    assert_freeze_of_issue("CP1", &outcomes, 7_500);
+    // About one schedule in 70 shows it.
+    for milliseconds in (3_200..3_800).step_by(10) {
+        let stop = Fault::DamageSpare(SpareDamage::Spinning);
+        let faults =
+            [plan_fault(START, Primary, Fault::Crash, 0), plan_fault(milliseconds, Spare, stop, 0)];
+        let outcomes = run_choices(&[Copies::Three], 3, &faults, |scenario| {
+            scenario.matches[0].slow_tick = Some((8, 2_600 * MILLISECOND));
+        });
+        assert_freeze_of_issue("CP1", &outcomes, 7_500);
+    }
 }
 
 /// A stopped process is noticed only after 300 ms, and the copy follows.
