@@ -13,6 +13,7 @@ use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::HostTime;
 
 use super::half_close::HalfClose;
+use super::history::HistoryCheck;
 use super::input_window::{INPUT_OVERHEAD_BYTES, Reservation};
 use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
@@ -136,6 +137,7 @@ pub(super) struct Link {
     pub(super) unreachable_report: Option<UnreachableReport>,
     /// In standby, it only holds the position that the player has reported.
     pub(super) updates: StreamSender,
+    pub(super) history_check: HistoryCheck,
     pub(super) logged_updates: UpdatePrefix,
     /// The received offset when `logged_updates` was last extended; it may be inside an update.
     pub(super) examined_update_offset: u64,
@@ -190,6 +192,7 @@ impl Link {
             rate_used_until: now,
             unreachable_report: None,
             updates: StreamSender::new(0, 0),
+            history_check: HistoryCheck::default(),
             logged_updates: UpdatePrefix::default(),
             examined_update_offset: 0,
             inputs: StreamReceiver::default(),
@@ -240,6 +243,18 @@ impl Link {
             checked_consumed_offset: consumed_offset,
             ..Self::new(now, self.identity, self.key.clone(), self.transport)
         };
+        self.history_check.request_position(held_range.end);
+    }
+
+    /// Sends no further update until the player has shown its position.
+    pub(super) fn require_position(&mut self) {
+        self.history_check.request_position(self.committed.update_length);
+        self.history_check.block_updates(self.updates.get_next_offset());
+    }
+
+    /// Returns the length of the updates that may be sent.
+    pub(super) fn get_sendable_length(&self) -> u64 {
+        self.history_check.limit_length(self.committed.update_length)
     }
 
     pub(super) fn prefetch_streams(&self) {
@@ -404,7 +419,7 @@ impl Link {
 
     pub(super) fn has_packet(&self, now: HostTime) -> bool {
         !self.is_silent()
-            && ((self.address.is_some() && self.updates.can_transmit(self.committed.update_length))
+            && ((self.address.is_some() && self.updates.can_transmit(self.get_sendable_length()))
                 || self.get_control_deadline().is_some_and(|deadline| deadline <= now))
     }
 
@@ -467,6 +482,7 @@ impl Link {
         if self.has_unsent_ping {
             return;
         }
+        self.history_check.block_updates(self.updates.get_next_offset());
         self.check_delivery();
         let consumed_offset = self.updates.get_consumed_offset();
         let is_gateway = self.identity.is_gateway();

@@ -10,6 +10,7 @@ mod backlog;
 mod ended;
 mod events;
 mod half_close;
+mod history;
 mod input_window;
 mod link;
 mod packet_size;
@@ -49,6 +50,7 @@ pub use self::backlog::BacklogBudget;
 use self::ended::EndedSessions;
 use self::events::PendingEvents;
 pub use self::events::Urgency;
+use self::history::may_follow_acceptance;
 use self::input_window::InputWindows;
 use self::link::Link;
 use self::reachability::ReachabilityMonitor;
@@ -251,6 +253,8 @@ impl PlayerSessions {
     /// applied. The next transmission after the commit of that state reaches every player.
     pub fn activate_epoch(&mut self, now: HostTime, epoch: Epoch) {
         self.now = now;
+        // A standby does not know in which generation the players have last heard this history.
+        let previous_epoch = self.primary.as_ref().map_or(Epoch(0), |primary| primary.epoch);
         if let Some(primary) = &mut self.primary {
             primary.epoch = epoch;
         } else {
@@ -274,6 +278,9 @@ impl PlayerSessions {
                 has_ended: false,
                 sessions_ended_after_exit: EndedSessions::default(),
             });
+        }
+        if may_follow_acceptance(previous_epoch, epoch) {
+            self.links.iterate_mut().for_each(|(_, link)| link.require_position());
         }
         self.start_announcement();
         self.release_committed_changes();

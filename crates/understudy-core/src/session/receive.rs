@@ -251,6 +251,16 @@ impl PlayerSessions {
 
         match content {
             None => link.inputs.schedule_acknowledgement(now),
+            Some((_, data))
+                if is_newest
+                    && !link.history_check.verify_position(
+                        data.acknowledgement.received_offset,
+                        link.updates.get_next_offset(),
+                    ) =>
+            {
+                tracing::error!(%player, "the player has received another history of the match");
+                link.request_leave(CloseReason::MatchLost);
+            }
             Some((status, data)) => {
                 link.inputs.receive_data(now, &data);
                 link.requests_extension |= data.flags.extends_window;

@@ -108,7 +108,7 @@ impl Transmitter<'_> {
         match link.updates.take_transmission(
             now,
             packet_number,
-            link.committed.update_length,
+            link.get_sendable_length(),
             capacity,
         ) {
             Some(transmission) => {

@@ -67,7 +67,7 @@ pub enum CloseReason {
     ClosedByProgram,
     /// The program ended.
     MatchEnded(ExitStatus),
-    /// Both replicas of the match are gone.
+    /// The replicas are gone, or the match continues from before updates that the player has received.
     MatchLost,
     /// The player did not read its updates, or its inputs did not arrive.
     TooSlow,
@@ -97,7 +97,7 @@ impl fmt::Display for CloseReason {
             }
             Self::Left => "the player left",
             Self::ClosedByProgram => "the program closed the connection",
-            Self::MatchLost => "the match is lost: both of its replicas are gone",
+            Self::MatchLost => "the match is lost: the replicas with its latest state are gone",
             Self::TooSlow => "the player did not read its updates, or its inputs did not arrive",
             Self::IdleTimeout => "the agent received no packet from the player before the timeout",
             Self::ProtocolViolation => "the player sent an invalid frame",

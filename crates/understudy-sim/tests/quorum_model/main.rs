@@ -12,4 +12,5 @@ mod recovery;
 mod replica_set;
 mod replication;
 mod search;
+mod second_history;
 mod vote;

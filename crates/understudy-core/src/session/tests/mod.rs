@@ -7,6 +7,7 @@ mod failover;
 mod game;
 mod gateway;
 mod half_close;
+mod history;
 mod known_issues;
 mod lifecycle;
 mod network;

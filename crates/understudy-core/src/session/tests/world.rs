@@ -260,7 +260,16 @@ impl World {
         self.start_epoch();
     }
 
-    fn seed_replica(&self, source: &Replica, host: usize) -> Replica {
+    /// Makes `replica` the primary of `epoch`, although later steps may be committed.
+    pub fn resume_replica(&mut self, replica: Replica, epoch: Epoch) {
+        self.unreplicated_records.clear();
+        self.unconfirmed_steps.clear();
+        self.backup = self.seed_replica(&replica, replica.host + 1);
+        (self.primary, self.epoch) = (Some(replica), Epoch(epoch.0 - 1));
+        self.start_epoch();
+    }
+
+    pub fn seed_replica(&self, source: &Replica, host: usize) -> Replica {
         let keys = self.cluster_key.derive_match_keys(self.descriptor.id);
         let mut sessions = PlayerSessions::new(&keys, &self.descriptor);
         sessions.restore_state(&source.sessions.encode_state(), source.step).unwrap();
