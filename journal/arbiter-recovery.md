@@ -39,10 +39,10 @@ Not measured: a restore of 60,000 running and 119,000 ended matches on four shar
 
 A majority of the offered members proves nothing, since a primary can replace all followers within its epoch. But each later record has two members, and each saves it. With at most one
 unreported host, the latest offer is therefore the latest record, up to the 0.5 s of a save and an emptied disk. With more, no rule can be certain. Keeping every such match for the operator would
-stop all matches of a failed rack. So a member is trusted if its host had answers until the shard failed: a replaced member reads its record once it stops hearing the others.
+stop all matches of a failed rack. So a member is trusted if its host had answers until the shard failed: a replaced member reads its record once it stops hearing the others. That was no proof, and [is now a choice of the operator](bugs/RE4-acceptance-without-proof.md).
 
 ## AL1
 
 The same count gives a rule for a claim after an outage: wait while two hosts of the cell have not written their witness since. It is sound, because a later record has two hosts, and it keeps one crash
 automatic. Nothing weaker is: with one member and any other host silent, that member may have replaced the rest. But a cell with one old dead host would lose every failover after an outage of 5 s,
-and any other would wait for witnesses that are written every 1 to 10 s. This is reasoned, and neither modelled nor built.
+and any other would wait for witnesses that are written every 1 to 10 s. This is reasoned, and neither modelled nor built. [It is not sound either](bugs/AL1-second-history.md#why-no-rule-prevents-the-split), since hosts can join.

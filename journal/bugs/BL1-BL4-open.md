@@ -5,11 +5,11 @@
 | Id | How it shows | Cause | Fix to try | Case |
 |---|---|---|---|---|
 | BL2 | Two members depose each other in a partition, and the process of the winner hangs. Its records discard the only working process: 12 of 12 matches stayed frozen, and were lost once the hung process was killed | `endangers_process` and the claimant's `is_harmful` count a blocked process as usable. The fix of BQ1 covers only a dead one | Withhold conflicting records until the process has finished a step since the follower answered | [Since fixed](BL2-records-of-a-hung-process.md) |
-| BL4 | `match stop` of a lost match exits with 0 beside full disks. After a restart of the agents, `match logs` ends near tick 695 of 3,100 with exit code 0 | `has_unsaved_results` needs the state `ended`. The download exited with 1 before the fixes of ST12 and JL1; that difference is not traced | Wait for the streams of a lost match, and find what recorded their length | `storage/stop_of_lost_match.py` |
 | BL1 | The host of the winner dies after such a partition: 6 s for 384 MiB, against 0.8 s before the fix of CR13 | The loser waits for `RIVALRY_DELAY` and the time of a copy, with no sign that its rival lives | Wait only while the rival shows progress at the arbiter | [Since fixed](BL1-wait-for-a-dead-rival.md) |
-| BL3 | Hosts that were removed after one recovery block a later one of two shards. The code before the fix of BA1 failed the same steps in 1 run of 3, for an unknown reason | The fix of BA1 carries the roster of shard 0 over, and a tombstone from before the new loss excuses no host | Let `host remove` take the name out of the stored roster | None |
 
 BL1 and BL3 are regressions. Their fixes stay, since the earlier bugs were worse: CR13 froze a match for a whole partition, and BA1 recorded running matches as lost.
+
+[BL3](BL3-removed-hosts-return-to-the-roster.md) and [BL4](BL4-stop-and-logs-of-a-lost-match.md) are fixed.
 
 ## Cases of release `2517e9da` that still fail
 

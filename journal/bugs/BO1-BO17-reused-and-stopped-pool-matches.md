@@ -10,7 +10,7 @@
 | BR2 | A ready match that called `Shutdown` got a second SIGTERM, and SIGKILL after 10 s instead of 31 s | The same | The lifecycle notes that the program exits, and a keeper then waits | `a_keeper_does_not_stop_a_match_whose_program_shuts_down` |
 | BO7 | From the 21st game on, every allocation of a match failed with 400 | The annotations of allocations add up, as in Agones, until the record is too large | A match that returns with over 24 KiB of them is replaced | `replaces_a_reused_match_that_is_full_of_earlier_annotations` |
 | BO17 | After a restore, an earlier key got tokens for the game of a later one | The restored lifecycle lacks the return to the pool | A key of an unverified match gets `conflict` | `a_key_from_before_a_data_loss_does_not_get_a_match_that_may_have_been_reused` |
-| BO15 | The example matchmaker forgot the players of a match that played on | It ignored `is_final` | It waits for the final event | None |
+| BO15 | The example matchmaker forgot the players of a match that played on | It ignored `is_final` | It waits for the final event | `the_example_matchmaker_keeps_a_match_whose_loss_is_not_final` |
 
 **What failed.** BO7 was first fixed in the allocator, which replaced a match that could not take the request. A pool prefers returned matches to new ones, so it was then empty for 10 of 30 allocations.
 Dropping the keys of earlier allocations would differ from Agones.

@@ -5,7 +5,7 @@
 | Id | How it showed | Fix | Test |
 |---|---|---|---|
 | BO4 | A keeper without etcd left its pool empty for 130 s | `list_operational_hosts` omits an agent that has lost a shard, so others adopt its starts | `other_keepers_continue_the_starts_of_an_agent_without_the_arbiter` |
-| BO9 | No `lost` event was written while the agent with the lowest id lacked etcd | The same list chooses that agent | Only the tester's script; the event came after 25 s |
+| BO9 | No `lost` event was written while the agent with the lowest id lacked etcd | The same list chooses that agent | `another_agent_announces_a_loss_while_the_one_with_the_lowest_id_lacks_the_arbiter` |
 | BO8 | An agent without peers adopted all starts, failed them, and shut them down: 38 of 50 allocations failed | A start that reports a partition of its own agent is no failure of the template | `a_partitioned_keeper_does_not_fail_the_start_of_another` |
 | BO16 | That agent answered a final `pool_empty`, since no match seemed protected to it | It answers `host_unavailable`, so the client asks another | `a_partitioned_agent_does_not_report_a_full_pool_as_empty` |
 

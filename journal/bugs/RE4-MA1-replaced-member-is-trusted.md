@@ -10,4 +10,4 @@
 
 **Cost.** Three syncs on each member for each change of the members, off the path of a failover. `accept-records` can now fail, and leave a match unverified.
 
-**Tests.** `beside_two_dead_hosts_only_a_member_that_had_the_arbiter_until_its_loss_is_trusted`, `ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter`.
+**Tests.** `beside_two_dead_hosts_a_match_continues_only_by_the_choice_of_an_operator`, `ended_matches_return_when_all_agents_restart_with_a_rolled_back_arbiter`.

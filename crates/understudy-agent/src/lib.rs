@@ -36,3 +36,5 @@ mod status_publisher;
 mod token_agents;
 mod transfer;
 mod transfer_state;
+
+pub use self::api::is_expiry_logged;

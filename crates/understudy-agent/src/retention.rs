@@ -154,6 +154,7 @@ impl Sweeper {
         IdleCopy { copy, is_expired }: &IdleCopy,
     ) -> anyhow::Result<()> {
         let (arbiter, match_id) = (&self.host.arbiter, copy.get_id());
+        let mut is_record_deleted = false;
         if let Some(name) = copy.get_name() {
             let record = arbiter.get_record::<MatchRecord>(name).await?;
             match record.filter(|record| record.value.descriptor.id == match_id) {
@@ -167,17 +168,30 @@ impl Sweeper {
                 _ if !is_expired => return Ok(()),
                 Some(record) => {
                     let retention = self.api.expiry.get_retention(&record.value, []);
-                    delete_match(arbiter, &self.host.store, &record, retention).await?;
+                    is_record_deleted =
+                        delete_match(arbiter, &self.host.store, &record, retention).await?;
                 }
                 None if self.may_have_lost_record(match_id).await? => return Ok(()),
-                None => delete_status(arbiter, match_id, name).await?,
+                None => {
+                    delete_status(arbiter, match_id, name).await?;
+                    is_record_deleted = arbiter.is_removal_proven(match_id).await.unwrap_or(false);
+                }
             }
         } else if !is_expired {
             return Ok(());
         }
         let results = self.host.results.clone();
         results.exports.discard_exports(match_id);
-        start_file_operation(Arc::default(), move |_| results.store.remove_copy(match_id)).await?;
+        let remove_copy = move |_: &_| {
+            let result = results.store.remove_copy(match_id);
+            if is_record_deleted
+                && let Err(error) = results.store.get_expiry_log().append_match(match_id)
+            {
+                tracing::warn!(%match_id, %error, "cannot log the expiry of a match");
+            }
+            result
+        };
+        start_file_operation(Arc::default(), remove_copy).await?;
         self.api.expiry.forget_end(match_id);
         tracing::info!(%match_id, "removed the results of a match");
         Ok(())

@@ -3,6 +3,7 @@
 //! A tombstone is written in one transaction with the delete, in the same shard. It rolls back with that
 //! shard and it expires, so its absence proves nothing.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::{join_all, try_join_all};
@@ -15,6 +16,7 @@ use understudy_protocol::time::WallTime;
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
+use crate::listing::ListOptions;
 use crate::request::{Outcome, Scan, Selection, Transaction, Write};
 use crate::shards::{join_revision, split_revision};
 use crate::store::{Call, Queue, create_write};
@@ -41,8 +43,13 @@ pub(crate) fn format_tombstone_key(id: MatchId) -> String {
     MatchTombstone::format_key(&format!("{:016x}", id.0))
 }
 
-fn format_host_tombstone_key(name: &str) -> String {
-    format!("removed-hosts/{name}")
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct HostTombstone {
+    removed_at: WallTime,
+}
+
+impl StoredRecord for HostTombstone {
+    const KEY_PREFIX: &'static str = "removed-hosts/";
 }
 
 fn read_wall_time() -> WallTime {
@@ -196,9 +203,8 @@ impl Arbiter {
         let call = self.start_call(Queue::Background).await;
         loop {
             let mut delete = create_write(&key, Some(expected), root.get_observed_revision(), None);
-            delete
-                .writes
-                .push(Write::Put { key: format_host_tombstone_key(name), value: Vec::new() });
+            let value = HostTombstone { removed_at: read_wall_time() }.encode_record();
+            delete.writes.push(Write::Put { key: HostTombstone::format_key(name), value });
             match root.execute_transaction(call, delete).await? {
                 Outcome::Read(None) => expected = Revision(0),
                 outcome => return Ok(matches!(outcome, Outcome::Written(_))),
@@ -223,9 +229,27 @@ impl Arbiter {
     /// Returns whether the host `name` was removed after the latest data loss of shard 0. After an earlier
     /// removal, it may have registered again among the lost writes.
     pub async fn has_host_tombstone(&self, name: &str) -> Result<bool, ArbiterError> {
-        let key = format_host_tombstone_key(name);
+        let key = HostTombstone::format_key(name);
         let tombstone = self.shards.root.read_key(Call::new(Queue::Reads), &key).await?;
         Ok(tombstone.is_some_and(|entry| !entry.predates_loss))
+    }
+
+    /// Returns the hosts for which [`Self::has_host_tombstone`] holds and that have not registered again, each
+    /// with the time of its removal.
+    pub async fn list_removed_hosts(&self) -> Result<BTreeMap<String, WallTime>, ArbiterError> {
+        let mut removal_times = BTreeMap::new();
+        for (name, tombstone) in
+            self.list_records::<HostTombstone>(ListOptions::default()).await?.records
+        {
+            if !self.predates_data_loss(tombstone.revision) {
+                removal_times.insert(name, tombstone.value.removed_at);
+            }
+        }
+        if !removal_times.is_empty() {
+            let hosts = self.list_records::<HostRecord>(ListOptions::default()).await?.records;
+            hosts.iter().for_each(|(name, _)| _ = removal_times.remove(name));
+        }
+        Ok(removal_times)
     }
 }
 

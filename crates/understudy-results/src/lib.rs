@@ -18,4 +18,4 @@ pub use self::reconciler::{
     list_holders, reconcile_copies,
 };
 pub use self::schedule::{CopyReport, HOLDER_TIMEOUT, Outcome, Schedule};
-pub use self::store::{ArchiveWriter, DigestWriter, MAX_READ_BYTES, MatchCopy, Store};
+pub use self::store::{ArchiveWriter, DigestWriter, ExpiryLog, MAX_READ_BYTES, MatchCopy, Store};

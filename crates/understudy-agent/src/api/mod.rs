@@ -5,6 +5,7 @@ mod authorization;
 mod commands;
 mod error;
 mod events;
+mod expired_matches;
 mod extract;
 mod forward;
 mod host_probe;
@@ -51,6 +52,7 @@ use understudy_operator::credentials::HostCredentials;
 use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
+pub use self::expired_matches::is_expiry_logged;
 use self::monitoring::MonitoringSamples;
 pub use self::pools::run_matchmaking;
 use self::probe_failures::ProbeFailures;

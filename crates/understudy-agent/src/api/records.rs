@@ -12,6 +12,7 @@ use understudy_results::list_holders;
 
 use super::ApiState;
 use super::error::{ApiResult, RequestError};
+use super::expired_matches::is_expiry_logged;
 use super::host_table::{AgentCondition, HostTable};
 use super::state_changes::describe_members;
 use super::summary::{can_continue, derive_state, find_best_condition, summarize_match};
@@ -162,7 +163,7 @@ impl ApiState {
         })
     }
 
-    /// Returns whether a write is due that only a member would otherwise make, and none can.
+    /// Returns whether a write may be due that only a member would otherwise make, and none can.
     pub(super) fn needs_settlement(
         &self,
         stored: &Versioned<MatchRecord>,
@@ -170,8 +171,15 @@ impl ApiState {
     ) -> bool {
         let record = &stored.value;
         match &record.end {
-            None if record.is_unverified => self.judge_unverified_match(stored, hosts).is_some(),
-            None => !can_continue(record, hosts, AgentCondition::Expired),
+            None if record.is_unverified => {
+                self.is_old_enough_to_expire(record)
+                    || self.judge_unverified_match(stored, hosts).is_some()
+            }
+            None => {
+                !can_continue(record, hosts, AgentCondition::Expired)
+                    || (derive_state(record, hosts) == MatchState::Lost
+                        && self.is_old_enough_to_expire(record))
+            }
             Some(end) => {
                 let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
                 let holders = holders.map(|host| &host.record.value);
@@ -182,6 +190,20 @@ impl ApiState {
                     && self.expiry.is_past_retention(record, holders)
             }
         }
+    }
+
+    fn is_old_enough_to_expire(&self, record: &MatchRecord) -> bool {
+        read_wall_time() - record.descriptor.created_at >= self.expiry.get_retention(record, [])
+    }
+
+    /// Returns whether the host of a member shows that the match of `record`, which has no end, has ended and
+    /// expired among the lost writes of the arbiter.
+    async fn has_logged_expiry(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
+        let live_hosts = (record.list_members().filter_map(|it| hosts.0.get(&it.host.name)))
+            .filter(|entry| entry.condition == AgentCondition::Live);
+        let live_hosts = Vec::from_iter(live_hosts.map(|entry| &entry.record.value));
+        self.is_old_enough_to_expire(record)
+            && is_expiry_logged(&self.transport, live_hosts, &record.descriptor).await
     }
 
     fn judge_unverified_match(
@@ -219,12 +241,26 @@ impl ApiState {
                 && self.delete_match(&stored.record).await?;
             return Ok((!is_deleted).then_some(stored));
         }
-        if self.judge_unverified_match(&stored.record, hosts) == Some(UnverifiedMatch::Expired) {
-            let MatchDescriptor { id, name, .. } = &record.descriptor;
+        let MatchDescriptor { id, name, .. } = &record.descriptor;
+        if self.has_logged_expiry(record, hosts).await {
             delete_status(&self.arbiter, *id, name).await?;
-            let delete =
-                self.arbiter.delete_record::<MatchRecord>(name, Some(stored.record.revision));
-            return Ok((!delete.await?).then_some(stored));
+            let retention = self.expiry.get_retention(record, []);
+            self.arbiter.repeat_removal(&record.descriptor, retention).await?;
+            return Ok(None);
+        }
+        match self.judge_unverified_match(&stored.record, hosts) {
+            None if record.is_unverified
+                || can_continue(record, hosts, AgentCondition::Expired) =>
+            {
+                return Ok(Some(stored));
+            }
+            None | Some(UnverifiedMatch::Lost) => {}
+            Some(UnverifiedMatch::Expired) => {
+                delete_status(&self.arbiter, *id, name).await?;
+                let delete =
+                    self.arbiter.delete_record::<MatchRecord>(name, Some(stored.record.revision));
+                return Ok((!delete.await?).then_some(stored));
+            }
         }
         let replaced_hosts = (record.list_members().map(|member| &member.host))
             .filter(|host| hosts.get_condition(host) == AgentCondition::Replaced);

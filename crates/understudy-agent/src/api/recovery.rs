@@ -154,6 +154,12 @@ async fn report_matches(
     }
     node.get_membership().renew_registration();
     let restore_shard = async {
+        // This agent learns of a removal only at its next complete listing of the hosts.
+        if shard_index != 0
+            && let Ok(removal_times) = arbiter.list_removed_hosts().await
+        {
+            names.retain(|name| !removal_times.contains_key(name));
+        }
         retry_step("join the recovery of the arbiter", || async {
             recovery.add_hosts(&names, &unreporting_names).await?;
             arbiter.restore_shard_identity(shard_index).await?;

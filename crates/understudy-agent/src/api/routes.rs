@@ -20,8 +20,8 @@ use super::extract::{EmptyQuery, UrlQuery};
 use super::relays;
 use super::request_limits::{RequestLimits, limit_request};
 use super::{
-    ApiState, SharedState, allocation, commands, events, hosts, images, listing, monitoring,
-    overview, pools, results, scoped_tokens, signals, start, stop, tokens,
+    ApiState, SharedState, allocation, commands, events, expired_matches, hosts, images, listing,
+    monitoring, overview, pools, results, scoped_tokens, signals, start, stop, tokens,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -135,6 +135,7 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/matches/{name}/recording", get(results::download_recording))
         .route("/v1/matches/{name}/results", post(results::handle_order))
         .route("/v1/matches/{name}/results/{part}", get(results::read_part))
+        .route("/v1/matches/{name}/expiry", get(expired_matches::read_expiry))
         .route("/v1/matches/{name}/file-digest", post(results::hash_files))
         .route("/v1/matches/{name}/copy", post(results::copy_results))
         .route("/v1/pools", post(pools::create_pool))

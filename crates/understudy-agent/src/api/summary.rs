@@ -11,7 +11,7 @@ use understudy_operator::api::{
 };
 use understudy_protocol::compatibility::{is_previous_release, predates_quorum};
 use understudy_protocol::records::{
-    MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
+    MatchEnd, MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
 
 use super::host_table::{AgentCondition, HostTable};
@@ -143,10 +143,8 @@ pub(super) fn summarize_match(
             MatchOutcome::Lost => None,
         }),
         // That release writes no manifest.
-        has_unsaved_results: state == MatchState::Ended
-            && !has_member_of_class(record, hosts, is_previous_release)
-            && (record.end.as_ref())
-                .is_some_and(|end| end.manifest.as_ref().is_none_or(|it| it.files.is_err())),
+        has_unsaved_results: record.end.as_ref().is_some_and(MatchEnd::has_unsaved_results)
+            && !has_member_of_class(record, hosts, is_previous_release),
         has_unverified_files: (record.end.as_ref().and_then(|end| end.manifest.as_ref()))
             .is_some_and(|manifest| manifest.has_unverified_files),
     }

@@ -82,6 +82,7 @@ mod tests {
                 hashes: [None, None],
                 files,
                 has_unverified_files,
+                has_gap: false,
             };
             record.descriptor.copy_count = has_new_fields.then_some(3);
             record.end = Some(MatchEnd {

@@ -13,6 +13,7 @@ const MIN_CONTACT_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Contact {
+    first_answer_at: Option<WallTime>,
     latest_answer_at: Option<WallTime>,
     /// The first answer after the latest gap.
     resumed_at: Option<WallTime>,
@@ -22,6 +23,7 @@ pub(super) struct Contact {
 impl Contact {
     /// Notes the answer to a request of `sent_at`. The answer itself may have waited for a paused process.
     pub(super) fn record_answer(&mut self, sent_at: WallTime) {
+        self.first_answer_at.get_or_insert(sent_at);
         if self.latest_answer_at.replace(sent_at).is_some_and(|it| sent_at - it > MAX_ANSWER_GAP) {
             self.resumed_at = Some(sent_at);
         }
@@ -30,8 +32,9 @@ impl Contact {
         }
     }
 
-    pub(super) fn get_answer_time(&self) -> Option<WallTime> {
-        self.counted_answer_at
+    /// Returns the times of the first answer, and of the latest that counts.
+    pub(super) fn get_answer_times(&self) -> Option<(WallTime, WallTime)> {
+        self.first_answer_at.zip(self.counted_answer_at)
     }
 }
 
@@ -45,7 +48,10 @@ mod tests {
             (Contact::default(), |it: u64| WallTime(it * 1_000_000_000));
         for (seconds, expected) in [(1, 1), (2, 2), (60, 2), (61, 2), (62, 2), (63, 63), (64, 64)] {
             contact.record_answer(convert_seconds(seconds));
-            assert_eq!(contact.get_answer_time(), Some(convert_seconds(expected)));
+            assert_eq!(
+                contact.get_answer_times(),
+                Some((convert_seconds(1), convert_seconds(expected)))
+            );
         }
     }
 }

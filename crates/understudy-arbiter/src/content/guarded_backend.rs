@@ -119,8 +119,8 @@ impl GuardedBackend {
             self.backend.forget_history();
         }
         let mut content = self.settle_content(failed.map(Content::get_observed_revision)).await?;
-        content.earlier_answer_at =
-            failed.and_then(|it| it.contact.lock().unwrap().get_answer_time());
+        content.earlier_answer_times =
+            failed.and_then(|it| it.contact.lock().unwrap().get_answer_times());
         if content.get_loss_time().is_some()
             && let (Outcome::Read(Some(mut marker)), _) =
                 self.execute_unguarded(Transaction::create_read(COMPLETION_KEY)).await?

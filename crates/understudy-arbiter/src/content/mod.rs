@@ -80,8 +80,8 @@ pub(crate) struct Content {
     store_revision: AtomicU64,
     loaded_at: Instant,
     contact: Mutex<Contact>,
-    /// The end of the contact with the content that this client has used before.
-    earlier_answer_at: Option<WallTime>,
+    /// The start and the end of the contact with the content that this client has used before.
+    earlier_answer_times: Option<(WallTime, WallTime)>,
     /// The marker, and when this client learned of it, unless that was before its first request.
     completion: OnceLock<(CompletionRecord, Option<Instant>)>,
     /// What the recovery waits for, according to this client.
@@ -102,15 +102,15 @@ impl Content {
             store_revision: AtomicU64::new(stored.revision.0),
             loaded_at: Instant::now(),
             contact: Mutex::default(),
-            earlier_answer_at: None,
+            earlier_answer_times: None,
             completion: OnceLock::new(),
             pending_work: Mutex::default(),
         }
     }
 
-    /// Returns when the store last answered this client before the data loss.
-    pub(crate) fn get_earlier_answer_time(&self) -> Option<WallTime> {
-        self.earlier_answer_at
+    /// Returns when the lost content first and last answered this client.
+    pub(crate) fn get_earlier_answer_times(&self) -> Option<(WallTime, WallTime)> {
+        self.earlier_answer_times
     }
 
     /// Returns the time since this client has learned of this content.

@@ -1,5 +1,6 @@
 //! Decides the matches whose records no primary has confirmed after a data loss.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord, Member};
@@ -45,8 +46,11 @@ pub enum UnverifiedMatch {
 pub enum UncertainMatchPolicy {
     /// It stays unverified.
     Keep,
-    /// It continues, although players may see it go back.
+    /// It continues, although it may go back.
     Continue,
+    /// It continues if a remaining member had the arbiter for as long as any host that has reported, and stays
+    /// unverified otherwise.
+    ContinueConnected,
     /// It is recorded as lost.
     Lose,
 }
@@ -59,7 +63,10 @@ pub enum Acceptance {
     /// The match has ended, is lost or is deleted.
     Over,
     /// The record is unchanged, since a later one may have run on the dead hosts.
-    Uncertain,
+    Uncertain {
+        /// Whether a remaining member had the arbiter for as long as any host that has reported.
+        was_connected: bool,
+    },
 }
 
 impl Arbiter {
@@ -121,9 +128,11 @@ impl Arbiter {
                     Some(NO_MEMBER_REASON)
                 }
                 UncertainMatchPolicy::Continue => None,
-                _ if self.is_latest_record(&stored, &running_members).await? => None,
-                UncertainMatchPolicy::Lose => Some(REPLACED_MEMBER_REASON),
-                UncertainMatchPolicy::Keep => return Ok(Acceptance::Uncertain),
+                _ => match (self.find_uncertainty(&stored, &running_members).await?, policy) {
+                    (None, _) | (Some(true), UncertainMatchPolicy::ContinueConnected) => None,
+                    (Some(_), UncertainMatchPolicy::Lose) => Some(REPLACED_MEMBER_REASON),
+                    (Some(was_connected), _) => return Ok(Acceptance::Uncertain { was_connected }),
+                },
             };
             let decision = match loss_reason {
                 Some(reason) => record.create_loss(reason.into(), SystemTime::now().into()),
@@ -158,27 +167,47 @@ impl Arbiter {
         })
     }
 
-    /// Returns whether no record of the match has followed the offer `stored`, as far as the reports show.
+    /// Returns `None` if no record of the match has followed the offer `stored`, and otherwise the field of
+    /// [`Acceptance::Uncertain`].
     ///
-    /// A later record has two members, so one of them has offered it unless two hosts have not reported. Then a
-    /// member that could read its record until the shard failed would have learned of its replacement.
-    async fn is_latest_record(
+    /// A later record has two members, so one of them has offered it unless two hosts may have forgotten it. Answers
+    /// of the arbiter prove nothing then: it may have served the dead hosts for longer than all others.
+    async fn find_uncertainty(
         &self,
         stored: &Versioned<MatchRecord>,
         running_members: &[&Member],
-    ) -> Result<bool, ArbiterError> {
-        if self.count_unreported_hosts(stored.revision).is_none_or(|count| count <= 1) {
-            return Ok(true);
-        }
+    ) -> Result<Option<bool>, ArbiterError> {
         let shard_index = stored.value.descriptor.arbiter_shard;
         let store = self.shards.get_store(Call::new(Queue::Reads), shard_index).await?;
-        let (reports, (roster, _)) = tokio::try_join!(read_reports(&store), read_roster(&store))?;
+        let (reports, (roster, _), removal_times) =
+            tokio::try_join!(read_reports(&store), read_roster(&store), self.list_removed_hosts())?;
+        let running_names = running_members.iter().map(|member| &member.host.name);
+        // Earlier releases give no evidence, and trust each member.
+        if running_names.clone().any(|name| roster.unreporting_names.contains(name)) {
+            return Ok(None);
+        }
+        // A replaced member reads its record once it stops hearing the others, so a later record is not much older.
+        let answered_at = running_names.filter_map(|name| reports.get(name)?.last_answer_at).max();
+        let is_near_or_later = |time| answered_at.is_none_or(|it| it - time <= MAX_ANSWER_LAG);
+        let removed_names =
+            removal_times.iter().filter(|it| is_near_or_later(*it.1)).map(|it| it.0);
+        let member_names = stored.value.list_members().map(|member| &member.host.name);
+        // An agent that has started since may have an empty disk, or its predecessor may not have saved the record.
+        let may_have_forgotten = |name: &&String| {
+            reports
+                .get(*name)
+                .and_then(|it| it.first_answer_at)
+                .is_none_or(|it| Some(it) > answered_at)
+        };
+        let names = roster.names.iter().chain(member_names).chain(removed_names);
+        if BTreeSet::from_iter(names.filter(may_have_forgotten)).len() <= 1 {
+            return Ok(None);
+        }
         let failed_at = reports.values().filter_map(|report| report.last_answer_at).max();
-        Ok(running_members.iter().any(|Member { host, .. }| match reports.get(&host.name) {
-            Some(report) => (report.last_answer_at.zip(failed_at))
+        Ok(Some(
+            answered_at
+                .zip(failed_at)
                 .is_some_and(|(answered_at, failed_at)| failed_at - answered_at <= MAX_ANSWER_LAG),
-            // Earlier releases give no evidence, and trust each member.
-            None => roster.unreporting_names.contains(&host.name),
-        }))
+        ))
     }
 }

@@ -48,7 +48,10 @@ const ROSTER_KEY: &str = "recovery/roster";
 /// Says that a shard has every match of which a host has a replica or results.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 struct Report {
-    /// When the shard last answered this run of the agent before the loss, if it has.
+    /// When the shard first answered this run of the agent in the lost content, if it has.
+    #[serde(default)]
+    first_answer_at: Option<WallTime>,
+    /// When it last did.
     last_answer_at: Option<WallTime>,
 }
 
@@ -86,9 +89,26 @@ impl Arbiter {
         Some(Recovery { arbiter: self.clone(), shard_index, content })
     }
 
-    /// Returns the reporting hosts in the roster of the latest recovery of shard 0.
+    /// Returns the reporting hosts in the roster of the latest recovery of shard 0 that were not removed since.
     pub async fn list_roster_hosts(&self) -> Result<BTreeSet<String>, ArbiterError> {
-        Ok(read_roster(&self.shards.root).await?.0.names)
+        // A loss between the two reads then empties the roster, and not the tombstones that excuse its hosts.
+        let removal_times = self.list_removed_hosts().await?;
+        let mut names = read_roster(&self.shards.root).await?.0.names;
+        names.retain(|name| !removal_times.contains_key(name));
+        Ok(names)
+    }
+
+    /// Returns whether each shard that recovers has the report of the host `name`.
+    pub async fn has_host_reported(&self, name: &str) -> Result<bool, ArbiterError> {
+        let key = Report::format_key(name);
+        for recovery in (0..self.count_shards()).filter_map(|it| self.find_recovery(it)) {
+            let report =
+                recovery.get_store().await?.read_key(Call::new(Queue::Reads), &key).await?;
+            if !recovery.content.is_complete() && report.is_none_or(|entry| entry.predates_loss) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns whether the host `name` is in the roster of the latest recovery of shard 0, and not removed since.
@@ -172,7 +192,8 @@ impl Recovery {
 
     /// Stores that the shard has every match of which the host `name` has a replica or results.
     pub async fn write_report(&self, name: &str) -> Result<(), ArbiterError> {
-        let report = Report { last_answer_at: self.content.get_earlier_answer_time() };
+        let (first_answer_at, last_answer_at) = self.content.get_earlier_answer_times().unzip();
+        let report = Report { first_answer_at, last_answer_at };
         let put = Transaction::create_put(&Report::format_key(name), report.encode_record());
         self.execute_write(put).await.map(drop)
     }
@@ -206,7 +227,14 @@ impl Recovery {
         );
         let pending_work = match verdict {
             Verdict::Complete => self.find_pending_shard().await?.map(|shard_index| {
-                format!("the matches of shard {shard_index} are not all listed in shard 0 yet")
+                let content = arbiter.shards.find_content(shard_index);
+                let content = content.filter(|it| self.shard_index == 0 && !it.is_complete());
+                match content.and_then(|it| it.describe_pending_work()) {
+                    Some(cause) => format!("it waits for shard {shard_index}, in which {cause}"),
+                    None => format!(
+                        "the matches of shard {shard_index} are not all listed in shard 0 yet"
+                    ),
+                }
             }),
             Verdict::AwaitsRunningHosts => Some(format!(
                 "these hosts are restoring their records: {}",

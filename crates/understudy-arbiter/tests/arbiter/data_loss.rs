@@ -10,7 +10,9 @@ use understudy_arbiter::{
 };
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, Revision};
-use understudy_protocol::records::{HostIdentity, HostRecord, MatchRecord, StoredRecord};
+use understudy_protocol::records::{
+    HostIdentity, HostLiveness, HostRecord, MatchRecord, StoredRecord,
+};
 use understudy_protocol::time::WallTime;
 use understudy_testing::wait_until_async;
 
@@ -338,6 +340,10 @@ async fn an_operator_accepts_a_reported_record_and_gives_up_an_unreported_one() 
     server.replace_data(Some(backup.path())).await;
     assert!(read_record(&agent).await.unwrap().value.is_unverified);
     restore_record(&agent, first.revision, &mark_unverified(&first.value)).await.unwrap();
+    let liveness = HostLiveness { agent: first.value.primary.host.agent, load: Default::default() };
+    retry_call(|| agent.put_record("a", &liveness)).await;
+    let recovery = agent.find_recovery(0).unwrap();
+    retry_call(|| recovery.write_report("a")).await;
 
     let operator = connect_client(&server.get_config()).await;
     read_record(&operator).await;

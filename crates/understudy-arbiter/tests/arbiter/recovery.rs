@@ -249,7 +249,7 @@ async fn a_restored_record_that_a_later_match_hides_is_deleted() {
 }
 
 #[tokio::test]
-async fn beside_two_dead_hosts_only_a_member_that_had_the_arbiter_until_its_loss_is_trusted() {
+async fn beside_two_dead_hosts_a_match_continues_only_by_the_choice_of_an_operator() {
     let (mut shards, isolated) = start_shards(1).await;
     let connected = connect_agent(&shards[0].get_config(), "c").await;
     let (stale, mut current) = (create_match("stale", 1, 0), create_match("current", 2, 0));
@@ -284,10 +284,64 @@ async fn beside_two_dead_hosts_only_a_member_that_had_the_arbiter_until_its_loss
         let stored = read_match(&connected, name).await.unwrap();
         retry_call(|| connected.accept_unverified_record(stored.clone(), policy)).await
     };
-    assert_eq!(accept_match("stale", UncertainMatchPolicy::Keep).await, Acceptance::Uncertain);
+    for (name, policy, was_connected) in [
+        ("stale", UncertainMatchPolicy::Keep, false),
+        ("stale", UncertainMatchPolicy::ContinueConnected, false),
+        ("current", UncertainMatchPolicy::Keep, true),
+    ] {
+        assert_eq!(accept_match(name, policy).await, Acceptance::Uncertain { was_connected });
+    }
     assert_eq!(accept_match("stale", UncertainMatchPolicy::Lose).await, Acceptance::Over);
-    let acceptance = accept_match("current", UncertainMatchPolicy::Lose).await;
+    let acceptance = accept_match("current", UncertainMatchPolicy::ContinueConnected).await;
     assert!(matches!(acceptance, Acceptance::Continues(_)), "{acceptance:?}");
+}
+
+#[tokio::test]
+async fn beside_one_dead_host_a_match_is_uncertain_if_another_host_has_restarted() {
+    let run_case = async |is_restarted: bool| {
+        let mut shard = start_member().await;
+        let config = shard.get_config();
+        let mut other = connect_agent(&config, "c").await;
+        store_match(&other, &create_ended_match("other", 2, 0)).await;
+        let member = connect_agent(&config, "a").await;
+        let Versioned { value, revision } = store_match(&member, &create_record(1)).await;
+        shard.replace_data(None).await.unwrap();
+        let recovery = detect_loss(&member, 0).await;
+        if is_restarted {
+            other = connect_agent(&config, "c").await;
+        }
+        let (names, no_names) =
+            (BTreeSet::from(["a", "b", "c"].map(String::from)), BTreeSet::new());
+        retry_call(|| recovery.add_hosts(&names, &no_names)).await;
+        let liveness = HostLiveness { agent: value.primary.host.agent, load: Default::default() };
+        retry_call(|| member.put_record("a", &liveness)).await;
+        restore_record(&member, revision, &MatchRecord { is_unverified: true, ..value }).await;
+        for (arbiter, name) in [(&member, "a"), (&other, "c")] {
+            let recovery = detect_loss(arbiter, 0).await;
+            retry_call(|| recovery.write_report(name)).await;
+        }
+        wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
+        let stored = read_match(&member, "duel").await.unwrap();
+        retry_call(|| member.accept_unverified_record(stored.clone(), UncertainMatchPolicy::Keep))
+            .await
+    };
+    let results = tokio::join!(run_case(false), run_case(true));
+    assert!(
+        matches!(results, (Acceptance::Continues(_), Acceptance::Uncertain { .. })),
+        "{results:?}"
+    );
+}
+
+#[tokio::test]
+async fn the_roster_that_a_later_recovery_inherits_lacks_the_hosts_that_were_removed() {
+    let (mut shards, agent) = start_shards(1).await;
+    store_match(&agent, &create_record(1)).await;
+    shards[0].replace_data(None).await.unwrap();
+    let recovery = detect_loss(&agent, 0).await;
+    let (names, no_names) = (BTreeSet::from(["a", "b", "c"].map(String::from)), BTreeSet::new());
+    retry_call(|| recovery.add_hosts(&names, &no_names)).await;
+    assert!(retry_call(|| agent.remove_host_record("b", ABSENT)).await);
+    assert_eq!(Vec::from_iter(retry_call(|| agent.list_roster_hosts()).await), ["a", "c"]);
 }
 
 #[tokio::test]

@@ -94,7 +94,7 @@ pub struct MatchInfo {
     /// How the program ended: `{"exited": CODE}`, `{"signaled": SIGNAL}` or `{"aborted": REASON}`.
     #[schema(value_type = Option<Object>)]
     pub exit_status: Option<ExitStatus>,
-    /// Whether the match has ended, and too few disks have synced its results so far, or no member could export its files.
+    /// Whether the end or the loss of the match is recorded, and a part of its results is not saved so far or is missing.
     #[serde(default)]
     pub has_unsaved_results: bool,
     /// Whether the final files come from one member, and no second has confirmed them.

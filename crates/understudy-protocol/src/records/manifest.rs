@@ -23,4 +23,7 @@ pub struct ResultManifest {
     /// Whether fewer than two members are known to have exported that archive.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unverified_files: bool,
+    /// Whether no host that has answered has some of the bytes below `lengths`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_gap: bool,
 }

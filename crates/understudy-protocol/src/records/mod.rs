@@ -199,9 +199,21 @@ pub struct MatchEnd {
     /// The latest crash of a process of the match.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash: Option<Box<Crash>>,
+    /// For a lost match, the longest lengths of its streams that a host has reported, while they exceed those of
+    /// `manifest`. A host that has the bytes only in memory forgets the lengths with them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved_lengths: Option<[u64; 2]>,
 }
 
 impl MatchEnd {
+    /// Returns whether a part of the results is not saved, or is missing. A lost match has no files.
+    pub fn has_unsaved_results(&self) -> bool {
+        self.unsaved_lengths.is_some()
+            || self.manifest.as_ref().is_none_or(|manifest| {
+                manifest.has_gap || (manifest.files.is_err() && self.outcome != MatchOutcome::Lost)
+            })
+    }
+
     /// Returns an end of which only the outcome and the time are known.
     pub fn new(outcome: MatchOutcome, ended_at: WallTime) -> Self {
         Self {
@@ -218,6 +230,7 @@ impl MatchEnd {
             drained_hosts: Vec::new(),
             manifest: None,
             crash: None,
+            unsaved_lengths: None,
         }
     }
 }

@@ -233,7 +233,8 @@ impl<C: Cluster> Attempt<'_, C> {
         is_length_open
             || match self.goal {
                 Goal::ServeStream(stream, offset, _) => survey.find_gap(stream, offset).is_some(),
-                Goal::ServeFiles => survey.lacks_files(),
+                // The first manifest also says whether the streams are whole.
+                Goal::ServeFiles if survey.get_manifest().is_some() => survey.lacks_files(),
                 _ => survey.lacks_part(),
             }
     }

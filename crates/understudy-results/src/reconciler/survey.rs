@@ -218,7 +218,8 @@ impl Survey {
     }
 
     fn find_longest_lengths(&self) -> [u64; 2] {
-        let least_lengths = (self.get_manifest().map(|manifest| manifest.lengths))
+        let least_lengths = (self.get_end().and_then(|end| end.unsaved_lengths))
+            .or(self.get_manifest().map(|manifest| manifest.lengths))
             .or(self.get_end().and_then(|end| end.artifact_lengths));
         [0, 1].map(|index| {
             let lengths = self.list_inventories().map(|(_, it)| it.streams[index].length);
@@ -333,8 +334,19 @@ impl Survey {
             .any(|(host, it)| it.is_previous_release && self.is_holder(host));
         let hashes = Stream::ALL.map(|stream| self.find_hash(stream).cloned());
         let has_unverified_files = files.is_ok() && !self.are_files_verified();
+        // A hash shows that some host has had all bytes, even if it does not answer now.
+        let has_gap = (Stream::ALL.into_iter().zip(&hashes))
+            .any(|(stream, hash)| hash.is_none() && self.find_gap(stream, 0).is_some());
         (self.list_complete_hosts(None).len() >= self.quorum && !has_previous_release)
-            .then_some(ResultManifest { lengths, hashes, files, has_unverified_files })
+            .then_some(ResultManifest { lengths, hashes, files, has_unverified_files, has_gap })
+    }
+
+    /// Adds the manifest to `end`, and the lengths of a lost match that no manifest covers.
+    pub fn update_end(&self, end: &mut MatchEnd) {
+        end.manifest = self.create_manifest().map(Box::new).or(end.manifest.take());
+        let saved_lengths = end.manifest.as_ref().map_or([0; 2], |manifest| manifest.lengths);
+        end.unsaved_lengths = Some(self.find_longest_lengths())
+            .filter(|lengths| self.has_open_end() && *lengths != saved_lengths);
     }
 
     /// Returns why the hosts that were asked have not done more, and whether a later attempt may succeed.

@@ -9,6 +9,7 @@ mod buffer;
 mod chunk;
 mod copy;
 mod directory;
+mod expiry_log;
 mod import;
 mod plain_file;
 mod stream;
@@ -27,6 +28,7 @@ use understudy_protocol::ids::MatchId;
 pub use self::archive::{ArchiveWriter, DigestWriter};
 pub use self::copy::MatchCopy;
 use self::directory::{Directory, create_private_directory, list_file_names, parse_identifier};
+pub use self::expiry_log::ExpiryLog;
 use crate::{Order, Stream};
 
 /// The most bytes that one read returns.
@@ -53,6 +55,7 @@ pub struct Store {
     write_queue: WriteQueue,
     /// It has the same bound.
     flood_queue: Arc<WriteQueue>,
+    expiry_log: ExpiryLog,
 }
 
 fn run_writer(queue: mpsc::Receiver<Arc<MatchCopy>>) {
@@ -115,6 +118,7 @@ impl Store {
             buffered_byte_count: Arc::default(),
             write_queue,
             flood_queue,
+            expiry_log: ExpiryLog::new(state_directory),
         };
         store.open_stored_copies().map(|()| store)
     }
@@ -122,6 +126,11 @@ impl Store {
     /// Returns the directory of the store.
     pub fn get_root(&self) -> &Path {
         &self.root
+    }
+
+    /// Returns the log of the matches whose copies were deleted after their records.
+    pub fn get_expiry_log(&self) -> &ExpiryLog {
+        &self.expiry_log
     }
 
     /// Returns the copy of `match_id`, which is empty if the host has nothing of it. It does no I/O.

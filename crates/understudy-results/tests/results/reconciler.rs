@@ -412,3 +412,28 @@ fn a_match_that_ends_with_two_of_its_four_members_gets_a_third_copy_if_a_disk_ta
         assert!(survey.create_manifest().is_some());
     }
 }
+
+#[test]
+fn the_record_of_a_lost_match_keeps_the_length_of_output_that_no_disk_has_taken() {
+    const SYNCED_LENGTH: u64 = 10;
+    for is_memory_lost in [false, true] {
+        let mut host = Host { has_failed_disk: true, ..create_host(create_prefix(LENGTH), None) };
+        host.inventory.streams[0].synced = create_prefix(SYNCED_LENGTH);
+        let mut record = create_record(2, Some(MatchEnd::new(MatchOutcome::Lost, WallTime(0))));
+        let survey = TestCluster::new(vec![host; 2]).reconcile(&record, Goal::ServeFiles);
+        survey.update_end(record.end.as_mut().unwrap());
+        assert!(record.end.as_ref().unwrap().has_unsaved_results());
+
+        let host =
+            create_host(create_prefix(if is_memory_lost { SYNCED_LENGTH } else { LENGTH }), None);
+        let survey = TestCluster::new(vec![host; 2]).reconcile(&record, Goal::ServeFiles);
+        assert_eq!(
+            survey.find_gap(Stream::Console, 0),
+            is_memory_lost.then_some(SYNCED_LENGTH..LENGTH)
+        );
+        let mut end = record.end.unwrap();
+        survey.update_end(&mut end);
+        assert_eq!((end.has_unsaved_results(), end.unsaved_lengths), (is_memory_lost, None));
+        assert_eq!(end.manifest.unwrap().lengths, [LENGTH, 0]);
+    }
+}

@@ -1,22 +1,30 @@
 //! The commands of `understudy cluster` that change the arbiter. They reach it as an agent does, so they
 //! also work while no agent does.
 
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use understudy_agent::is_expiry_logged;
 use understudy_arbiter::{
     Acceptance, Arbiter, ListOptions, MAX_HOSTS_PER_SHARD, MAX_SHARD_COUNT, UncertainMatchPolicy,
+    Versioned,
 };
 use understudy_operator::AgentConfig;
+use understudy_operator::client::transport::Transport;
 use understudy_operator::credentials::HostCredentials;
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 
 use crate::output::print_line;
 
 /// How long `accept-records` waits for the running hosts to restore their records.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The bound on the matches about which `accept-records` asks hosts at a time.
+const MAX_CONCURRENT_MATCH_COUNT: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum ShardCommand {
@@ -41,7 +49,7 @@ pub enum ShardCommand {
     AcceptRecords {
         #[command(flatten)]
         arbiter: ArbiterLocation,
-        /// What to do with a match whose remaining members were cut off before the loss, and may have been replaced
+        /// What to do with a match whose remaining members may have been replaced by hosts that are dead or have restarted
         #[arg(long, value_name = "ACTION", value_enum, default_value_t = UncertainAction::Keep)]
         if_uncertain: UncertainAction,
         /// The matches; by default all unverified ones
@@ -54,8 +62,10 @@ pub enum ShardCommand {
 pub enum UncertainAction {
     /// Leave it unverified, and exit with an error
     Keep,
-    /// Continue it, although its players may see it go back
+    /// Continue it, although it may go back; a player that has seen more is disconnected
     Continue,
+    /// Continue it if a remaining member had the arbiter for as long as any surviving host, and otherwise keep it
+    ContinueConnected,
     /// Record it as lost
     Lose,
 }
@@ -77,6 +87,13 @@ impl ArbiterLocation {
         let config = AgentConfig::load_file(&self.agent_config)?;
         let credentials = HostCredentials::load_files(&config.credentials_directory)?;
         understudy_agent::service::connect_arbiter(&config, &credentials, None).await
+    }
+
+    /// Returns a client of the API of the agents. It needs the credentials.
+    fn create_transport(&self) -> Result<Transport> {
+        let config = AgentConfig::load_file(&self.agent_config)?;
+        let credentials = HostCredentials::load_files(&config.credentials_directory)?;
+        Ok(Transport::new(&credentials.ca_certificate, &credentials.operator_token)?)
     }
 }
 
@@ -109,9 +126,13 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
             let policy = match if_uncertain {
                 UncertainAction::Keep => UncertainMatchPolicy::Keep,
                 UncertainAction::Continue => UncertainMatchPolicy::Continue,
+                UncertainAction::ContinueConnected => UncertainMatchPolicy::ContinueConnected,
                 UncertainAction::Lose => UncertainMatchPolicy::Lose,
             };
-            accept_records(&arbiter.connect_client().await?, &names, policy).await
+            let transport = arbiter.create_transport().inspect_err(|error| {
+                eprintln!("warning: matches that have expired may be recorded as lost: {error:#}");
+            });
+            accept_records(&arbiter.connect_client().await?, transport.ok(), &names, policy).await
         }
     }
 }
@@ -140,8 +161,38 @@ async fn complete_recoveries(arbiter: &Arbiter) -> Result<Instant> {
     }
 }
 
+/// Deletes those of `records` whose expiry the host of a member has logged, and returns their names.
+async fn remove_expired_matches(
+    arbiter: &Arbiter,
+    transport: &Transport,
+    records: &[(String, Versioned<MatchRecord>)],
+) -> Result<HashSet<String>> {
+    let (hosts, liveness) = tokio::try_join!(
+        arbiter.list_records::<HostRecord>(ListOptions::default()),
+        arbiter.list_records::<HostLiveness>(ListOptions::default()),
+    )?;
+    let live_names = HashSet::<_>::from_iter(liveness.records.into_iter().map(|(name, _)| name));
+    let live_hosts = HashMap::<_, _>::from_iter(
+        hosts.records.into_iter().filter(|it| live_names.contains(&it.0)),
+    );
+    let remove_match =
+        async |(name, Versioned { value, .. }): &(String, Versioned<MatchRecord>)| {
+            let hosts = value.list_members().filter_map(|member| live_hosts.get(&member.host.name));
+            let hosts = hosts.map(|host| &host.value).collect();
+            if !is_expiry_logged(transport, hosts, &value.descriptor).await {
+                return Ok(None);
+            }
+            arbiter.repeat_removal(&value.descriptor, Duration::ZERO).await?;
+            anyhow::Ok(Some(name.clone()))
+        };
+    let removals =
+        stream::iter(records).map(remove_match).buffer_unordered(MAX_CONCURRENT_MATCH_COUNT);
+    Ok(removals.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
 async fn accept_records(
     arbiter: &Arbiter,
+    transport: Option<Transport>,
     names: &[String],
     policy: UncertainMatchPolicy,
 ) -> Result<()> {
@@ -161,23 +212,34 @@ async fn accept_records(
     if let Some(name) = names.iter().find(|name| records.iter().all(|(other, _)| other != *name)) {
         bail!("no unverified match is named {name}");
     }
+    let expired_names = match &transport {
+        Some(transport) => remove_expired_matches(arbiter, transport, &records).await?,
+        None => HashSet::new(),
+    };
     let mut uncertain_count = 0;
     for (name, record) in records {
-        let decision = match arbiter.accept_unverified_record(record, policy).await? {
+        let acceptance = match expired_names.contains(&name) {
+            true => Acceptance::Over,
+            false => arbiter.accept_unverified_record(record, policy).await?,
+        };
+        let decision = match acceptance {
             Acceptance::Continues(record) => format!("continues from epoch {}", record.epoch),
             Acceptance::Over => "is over".into(),
-            Acceptance::Uncertain => {
+            Acceptance::Uncertain { was_connected } => {
                 uncertain_count += 1;
-                "stays unverified".into()
+                format!(
+                    "stays unverified ({})",
+                    if was_connected { "connected" } else { "cut off" }
+                )
             }
         };
         print_line(format!("{name} {decision}"))?;
     }
     ensure!(
         uncertain_count == 0,
-        "the remaining members of {uncertain_count} of these matches were cut off before the data loss, and \
-         the dead hosts may have replaced them; repeat the command with `--if-uncertain lose`, or with \
-         `--if-uncertain continue` if the players may see the match go back"
+        "hosts that are dead or have restarted may have replaced the remaining members of {uncertain_count} of \
+         these matches; repeat the command with `--if-uncertain lose`, or, if a match may go back, with \
+         `--if-uncertain continue-connected` or `--if-uncertain continue`"
     );
     Ok(())
 }

@@ -22,7 +22,7 @@ use crate::results::kill_hosts;
 use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
-const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
+pub const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
 
 pub struct Player {
     proxy: Child,
@@ -62,7 +62,7 @@ impl Drop for Player {
     }
 }
 
-async fn start_etcd() -> LocalEtcd {
+pub async fn start_etcd() -> LocalEtcd {
     let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
     LocalEtcd::start_cluster(options).await.unwrap()
 }
@@ -83,7 +83,7 @@ pub async fn start_hosts(host_count: usize) -> (LocalEtcd, TestCluster) {
 }
 
 /// Starts a match with its primary on host-3 and its backup on host-2.
-fn start_match(cluster: &TestCluster, name: &str) -> Player {
+pub fn start_match(cluster: &TestCluster, name: &str) -> Player {
     cluster.run_command(&format!(
         "match start --name {name} --udp 7000 --primary-host host-3 --backup-host host-2 -- ./request_counter"
     ));
@@ -117,7 +117,7 @@ async fn wait_for_record(
 /// Waits until the listing has exactly the `expected` names and states, and asserts that no listing has
 /// omitted the match `one`.
 #[track_caller]
-fn wait_for_listing(cluster: &TestCluster, expected: &[[&str; 2]]) {
+pub fn wait_for_listing(cluster: &TestCluster, expected: &[[&str; 2]]) {
     let has_states = || {
         let output = cluster.create_command("match list --json").output().unwrap();
         let Ok(items) = serde_json::from_slice::<Vec<serde_json::Value>>(&output.stdout) else {

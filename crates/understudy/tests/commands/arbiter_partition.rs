@@ -16,8 +16,9 @@ use understudy_protocol::records::HostLiveness;
 use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
+use crate::results::kill_hosts;
 use crate::shutdown::ChildAgent;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, get_text};
 
 /// The relay closes a connection instead of passing a request with this text on.
 const BLOCKED_TEXT: &str = "blocked-by-the-relay";
@@ -279,4 +280,28 @@ fn other_keepers_continue_the_starts_of_an_agent_without_the_arbiter() {
         || cluster.list_items("pool list").iter().all(|it| it["ready_count"] == 1),
         2 * TIMEOUT,
     );
+}
+
+#[test]
+fn another_agent_announces_a_loss_while_the_one_with_the_lowest_id_lacks_the_arbiter() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --gateways 0 --failure-timeout 1s");
+    let (mut agent, relay) = restart_behind_relay(&cluster);
+    let read_agent_id = |host: &str| {
+        let hosts = cluster.list_items("host list");
+        get_text(&hosts.iter().find(|it| it["name"] == host).unwrap()["agent_id"]).to_owned()
+    };
+    // Each start chooses a random id.
+    while read_agent_id("host-3") > read_agent_id("host-1") {
+        drop(agent);
+        kill_hosts(&cluster, &["host-1"]);
+        cluster.restart_dead_agents();
+        agent = ChildAgent::replace_agent(&cluster, "host-3");
+    }
+    cluster.start_match("one", "--copies 2 --primary-host host-2 --backup-host host-4");
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.truncate(1);
+    config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();
+    drop(relay);
+    kill_hosts(&cluster, &["host-2", "host-4"]);
+    wait_until(|| cluster.run_command("events").contains(r#""lost""#), 2 * TIMEOUT);
 }

@@ -37,6 +37,7 @@ fn the_download_of_a_recording_that_no_host_has_saved_fails() {
     cluster.run_command("match stop one");
     cluster.expect_failure("match recording one --output recording", "no host has saved any part");
     assert!(!cluster.get_path("recording").exists());
+    cluster.expect_failure("match logs one", "no host has saved any part");
 }
 
 #[tokio::test]
@@ -51,14 +52,15 @@ async fn an_early_expiry_of_liveness_records_gives_up_no_host_or_match_before_10
         arbiter.delete_record::<HostLiveness>(host, None).await.unwrap();
     }
     wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
+    // The latest heartbeat precedes the pause.
+    let assert_delay = || assert!(paused_at.elapsed() > Duration::from_secs(9));
     thread::scope(|scope| {
-        for arguments in ["match stop one", "host remove host-1"] {
-            scope.spawn(|| {
-                cluster.run_command(arguments);
-                // The latest heartbeat precedes the pause.
-                assert!(paused_at.elapsed() > Duration::from_secs(9));
-            });
-        }
+        scope.spawn(|| {
+            assert!(cluster.stop_unsaved_match("one")["ended_at"].is_string());
+            assert_delay();
+        });
+        cluster.run_command("host remove host-1");
+        assert_delay();
     });
 }
 

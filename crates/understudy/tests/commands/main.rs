@@ -6,6 +6,7 @@ mod api;
 mod api_limits;
 mod arbiter_data_loss;
 mod arbiter_partition;
+mod arbiter_recovery;
 mod classes;
 mod cluster;
 mod configuration;

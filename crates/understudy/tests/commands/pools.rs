@@ -196,6 +196,31 @@ async fn the_example_matchmaker_follows_its_match_through_the_death_of_a_host() 
 }
 
 #[test]
+fn the_example_matchmaker_keeps_a_match_whose_loss_is_not_final() {
+    const PROGRAM: &str = r#"
+import runpy, sys, types
+def send_request(path, **_):
+    if not events:
+        sys.exit()
+    return {"cursor": "", "events": [events.pop(0)]}
+events = [
+    {"type": "lost", "match": "paused", "is_final": False},
+    {"type": "lost", "match": "dead", "is_final": True},
+    {"type": "ended", "match": "paused"},
+]
+cluster = types.SimpleNamespace(send_request=send_request)
+matchmaker = runpy.run_path(sys.argv[1])["Matchmaker"](cluster, "duel")
+matchmaker.players_by_match = {"paused": ["ada"], "dead": ["bob"]}
+matchmaker.follow_events("")
+"#;
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/matchmaker.py");
+    let output = expect_success(Command::new("python3").args(["-c", PROGRAM]).arg(script));
+    let expected =
+        [r#"{"match": "dead", "lost": ["bob"]}"#, r#"{"match": "paused", "ended": ["ada"]}"#];
+    assert_eq!(Vec::from_iter(output.lines()), expected);
+}
+
+#[test]
 fn reports_and_replaces_a_ready_match_that_is_lost() {
     let cluster = TestCluster::start_cluster("--hosts 4 --gateways 0 --failure-timeout 1s");
     let events = JsonProcess::spawn_process(&mut cluster.create_command("events --follow"));

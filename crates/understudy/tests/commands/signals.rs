@@ -181,11 +181,11 @@ fn a_match_that_is_stopped_or_removed_while_both_members_pause_does_not_play_on(
     let signal_members =
         |signal| ["host-1", "host-2"].map(|host| cluster.signal_host(host, signal));
     signal_members(Signal::STOP);
-    let summary = cluster.read_json("match stop stopped");
+    let summary = cluster.stop_unsaved_match("stopped");
     assert!(summary["state"] == "lost" && summary["ended_at"].is_string(), "{summary}");
     wait_until(|| cluster.get_match("removed")["state"] == "lost", TIMEOUT);
     cluster.expect_failure("match remove removed", "its hosts may only be paused");
-    cluster.run_command("match stop removed");
+    cluster.stop_unsaved_match("removed");
     cluster.run_command("match remove removed");
     signal_members(Signal::CONT);
     wait_until(|| ["host-1", "host-2"].map(|it| cluster.get_host_state(it)) == ["up"; 2], TIMEOUT);

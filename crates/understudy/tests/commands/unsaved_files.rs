@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use understudy_guests::build::compile_source;
 use understudy_results::Stream;
 use understudy_testing::{expect_success, wait_until};
@@ -64,6 +64,27 @@ fn output_that_no_disk_has_taken_outlasts_the_replacement_of_the_backup() {
     kill_hosts(&cluster, &["host-1", "host-2"]);
     cluster.restart_dead_agents();
     assert_complete_results(&cluster);
+}
+
+#[test]
+fn neither_a_stop_nor_a_download_succeeds_if_a_lost_match_has_output_that_no_disk_has_taken() {
+    let (cluster, marker_path) = start_with_faulty_disks("FULL_MARKER_PATH");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.wait_for_output("one", "\n10\n");
+    fs::write(&marker_path, "").unwrap();
+    let is_withheld =
+        || !cluster.create_command("match logs one").output().unwrap().status.success();
+    wait_until(is_withheld, TIMEOUT);
+    let pids = ["host-1", "host-2"].map(|host| cluster.signal_process(host, Signal::STOP));
+    pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
+    wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+    assert_eq!(cluster.stop_unsaved_match("one")["state"], "lost");
+    cluster.expect_failure("match stop one", "No space left on device");
+
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    cluster.restart_dead_agents();
+    cluster.expect_failure("match logs one", "lacks the bytes from offset");
+    cluster.stop_unsaved_match("one");
 }
 
 #[test]

@@ -48,6 +48,14 @@ impl ApiState {
         };
         let (mut records, mut hosts) = (Vec::new(), Arc::<HostTable>::default());
         let scan = async {
+            if let Err(refusal) = self.arbiter.start_complete_read().await {
+                // An exit without a report would leave the recovery with a further absent host.
+                if !self.arbiter.has_host_reported(&self.host_name).await? {
+                    return Err(refusal.into());
+                }
+                hosts = Arc::new(self.read_all_hosts().await?);
+                return self.read_stored_matches(copies, &mut records).await;
+            }
             let mut scan = MatchScan::start_scan(self.clone(), ListOptions::default()).await?;
             while let Some(batch) = scan.read_batch().await? {
                 records
@@ -92,6 +100,31 @@ impl ApiState {
             errors.len()
         );
         Err(HandOverError { message, is_transient: errors.iter().any(|it| it.is_transient) })
+    }
+
+    /// Adds the records of `copies` to `records`. Unlike a listing, this works while a recovery of the arbiter
+    /// waits for other hosts. It fails if the record of a copy may still change with that recovery.
+    async fn read_stored_matches(
+        &self,
+        copies: Vec<Arc<MatchCopy>>,
+        records: &mut Vec<MatchRecord>,
+    ) -> ApiResult<()> {
+        let read_record = |copy: Arc<MatchCopy>| async move {
+            let id = copy.get_id().to_string();
+            let Ok(Some(name)) = self.node.get_results().find_name(&copy).await else {
+                let message = format!("the copy {id} has no name, and the arbiter is recovering");
+                return Err(RequestError::new(ErrorCode::ArbiterUnavailable, message));
+            };
+            match self.read_match(&name, Some(&id)).await {
+                Err(error) if error.has_code(ErrorCode::NotFound) => Ok(None),
+                result => Ok(Some(result?.stored.record.value)),
+            }
+        };
+        let reads = Vec::from_iter(copies.into_iter().map(read_record));
+        let results: Vec<_> =
+            stream::iter(reads).buffer_unordered(EXIT_CONCURRENCY).collect().await;
+        records.extend(results.iter().flatten().flatten().cloned());
+        results.into_iter().try_for_each(|result| result.map(drop))
     }
 
     fn is_holder(&self, record: &MatchRecord) -> bool {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::Method;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use understudy_operator::api::ErrorCode;
+use understudy_operator::api::{ErrorCode, MatchState};
 use understudy_results::{Archive, Goal};
 
 use super::cluster::MatchHosts;
@@ -133,7 +133,12 @@ async fn open_final_archive(outcome: &Reconciliation) -> ApiResult<Body> {
     let is_available = survey.find_archive().is_some_and(|it| survey.is_archive_available(&it));
     let cause = match survey.find_files_error() {
         Some(reason) => {
-            let message = format!("cannot read the files of match {}: {reason}", hosts.match_name);
+            let mut message =
+                format!("cannot read the files of match {}: {reason}", hosts.match_name);
+            // `match stop` waits for this request, and shows why the output is not saved either.
+            if outcome.view.get_state() == MatchState::Lost {
+                message = outcome.create_error(&message, false).0.message;
+            }
             return Err(RequestError::new(ErrorCode::NotFound, message));
         }
         None if !reasons.is_empty() => reasons.join("; "),

@@ -29,7 +29,7 @@ use understudy_results::Stream;
 
 use self::limits::DownloadPermit;
 pub(super) use self::live_files::hash_files;
-pub(super) use self::orders::{handle_order, read_part};
+pub(super) use self::orders::{handle_order, parse_match_id, read_part};
 pub(super) use self::previous_release::{__path_copy_results, copy_results};
 pub use self::schedule::run_reconciler;
 use self::streams::StreamReader;

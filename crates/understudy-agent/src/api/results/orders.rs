@@ -46,7 +46,7 @@ pub(in crate::api) struct PartQuery {
     pub(super) hash: Option<String>,
 }
 
-pub(super) fn parse_match_id(query: MatchQuery) -> ApiResult<MatchId> {
+pub(in crate::api) fn parse_match_id(query: MatchQuery) -> ApiResult<MatchId> {
     let id = query.id.and_then(|id| u64::from_str_radix(&id, 16).ok());
     id.map(MatchId).ok_or_else(|| RequestError::reject_request("id must be that of a match"))
 }

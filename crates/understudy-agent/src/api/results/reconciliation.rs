@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use understudy_operator::api::ErrorCode;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_protocol::records::{MatchEnd, MatchRecord, MatchStatus};
 use understudy_results::{Goal, StreamEnd, Survey, list_holders};
 
 use super::cluster::MatchHosts;
@@ -134,16 +134,15 @@ fn apply_survey(record: &mut MatchRecord, survey: &Survey, goal: Goal<'_>) {
     let new_holders: Vec<_> = names.iter().filter(|name| !is_holder(name)).cloned().collect();
     let Some(end) = record.end.as_mut().filter(|_| !survey.is_export_running()) else { return };
     end.copy_hosts.extend(new_holders);
-    let manifest = survey.create_manifest().map(Box::new);
+    let get_files = |end: &MatchEnd| end.manifest.as_ref().map(|manifest| manifest.files.clone());
+    let previous_files = get_files(end);
+    survey.update_end(end);
     // The first manifest decides between the results of the members. A later one can outvote unverified files.
-    let is_decision = manifest.as_ref().is_some_and(|manifest| {
-        end.manifest.as_ref().is_none_or(|previous| previous.files != manifest.files)
-    });
+    let is_decision = get_files(end) != previous_files;
     if let Some(has_majority) = survey.compare_executions().filter(|_| is_decision) {
         record.drift_count += 1;
         record.undecided_count += u32::from(!has_majority);
     }
-    end.manifest = manifest.or(end.manifest.take());
     // The length of a lost match then no longer depends on the drained host. Release 0.2.0 reads no manifest.
     let is_length_open = end.artifact_lengths.is_none();
     if let Some(host) = leaving_host.filter(|_| is_length_open && !names.is_empty())

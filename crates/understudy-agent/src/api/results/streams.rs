@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::body::Bytes;
+use understudy_operator::api::{ErrorCode, MatchState};
 use understudy_results::{Cluster, Goal, Order, Stream, StreamEnd};
 
 use super::reconciliation::{PENDING_TIMEOUT, Reconciliation};
-use crate::api::error::ApiResult;
+use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
 use crate::api::{ApiState, POLL_INTERVAL};
 
@@ -138,6 +139,11 @@ impl StreamReader {
             let problem =
                 format!("cannot read {subject} from offset {offset} on: {}", reasons.join("; "));
             return Err(self.outcome.create_error(&problem, true));
+        }
+        // No member has recorded a length, so an empty stream looks like one whose copies are all gone.
+        if view.get_state() == MatchState::Lost && self.is_at_end(0) {
+            let problem = format!("no host has saved any part of {subject}, which is lost");
+            return Err(RequestError::new(ErrorCode::NotFound, problem));
         }
         let is_withheld =
             self.is_length_open() || (stream == Stream::Recording && offset < self.get_length());

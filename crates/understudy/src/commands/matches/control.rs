@@ -122,12 +122,13 @@ pub async fn signal_match(client: &ApiClient, arguments: SignalArguments) -> Res
 }
 
 pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<()> {
-    let (name, mut cause) = (&arguments.name, String::new());
+    let name = &arguments.name;
+    let mut cause = "`match logs` or `match recording` names the part".to_owned();
     let mut summary = client.stop_match(name, *arguments.timeout).await?;
     // The request returns after a few seconds, although a large export may still advance.
     if summary.has_unsaved_results {
         if let Err(error) = client.wait_for_files(name).await {
-            cause = format!(": {error}");
+            cause = error.to_string();
         }
         let current = client.get_match(name).await.map(|details| details.summary);
         summary = current.ok().filter(|current| current.id == summary.id).unwrap_or(summary);
@@ -136,7 +137,7 @@ pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<
     if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }?;
     if summary.has_unsaved_results {
         bail!(
-            "match {name} has ended, but its results are not saved, so keep its hosts running{cause}"
+            "match {name} is over, but its results are not saved, so keep its hosts running: {cause}"
         );
     }
     Ok(())

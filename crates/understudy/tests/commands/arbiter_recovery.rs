@@ -1,0 +1,162 @@
+//! What a recovery of etcd concludes about hosts that are absent, and about matches that none has reported.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use understudy_local_etcd::LocalEtcd;
+use understudy_testing::wait_until;
+
+use crate::api::load_admin_config;
+use crate::arbiter_data_loss::{
+    AGENT_CONFIG, start_etcd, start_hosts, start_match, wait_for_listing,
+};
+use crate::results::kill_hosts;
+use crate::shutdown::ChildAgent;
+use crate::support::{TIMEOUT, TestCluster, get_text};
+
+async fn back_up_data(etcd: &mut LocalEtcd) -> TempDir {
+    let backup = TempDir::new().unwrap();
+    etcd.back_up_data(backup.path()).await.unwrap();
+    backup
+}
+
+/// Makes all commands use the agent of host-1.
+fn select_first_agent(cluster: &TestCluster) {
+    let mut config = load_admin_config(cluster);
+    config.endpoints.truncate(1);
+    config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();
+}
+
+/// Waits until the recovery names the absent `hosts`, and asserts that no listing succeeds before.
+#[track_caller]
+fn wait_for_refusal(cluster: &TestCluster, hosts: &str) {
+    let names_hosts = || {
+        let output = cluster.create_command("match list").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        let text = String::from_utf8_lossy(&output.stderr);
+        text.contains(&format!("have not reported their matches: {hosts};"))
+    };
+    wait_until(names_hosts, TIMEOUT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_waits_for_the_hosts_that_only_the_roster_of_the_first_has() {
+    let (mut etcd, cluster) = start_hosts(3).await;
+    let mut player = start_match(&cluster, "one");
+    cluster.run_command("host drain host-1");
+    select_first_agent(&cluster);
+    let backup = back_up_data(&mut etcd).await;
+    etcd.kill_member(0).unwrap();
+    let signal_members = |signal| ["host-2", "host-3"].map(|it| cluster.signal_host(it, signal));
+    signal_members(Signal::STOP);
+    etcd.replace_data(None).await.unwrap();
+    wait_for_refusal(&cluster, "host-2, host-3");
+
+    // The new agent finds no record of the paused hosts.
+    let _agent = ChildAgent::replace_agent(&cluster, "host-1");
+    wait_for_refusal(&cluster, "host-2, host-3");
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    wait_for_refusal(&cluster, "host-2, host-3");
+    signal_members(Signal::CONT);
+    player.increment_count();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_match_that_has_moved_since_the_backup_and_died_with_etcd_is_lost_and_keeps_its_output() {
+    let (mut etcd, cluster) = start_hosts(3).await;
+    let summary =
+        cluster.start_match("one", "--copies 2 --primary-host host-2 --backup-host host-1");
+    let backup = back_up_data(&mut etcd).await;
+    let mut migration = cluster.create_command("match migrate one --from host-1 --to host-3");
+    wait_until(|| migration.output().unwrap().status.success(), TIMEOUT);
+    let output = cluster.run_command("match logs one");
+    let id = get_text(&summary["id"]);
+    let path = cluster.get_path(format!("cluster/hosts/host-3/state/results/{id}/running-record"));
+    let is_saved =
+        || fs::read(&path).is_ok_and(|it| !String::from_utf8_lossy(&it).contains("host-1"));
+    wait_until(is_saved, TIMEOUT);
+
+    etcd.kill_member(0).unwrap();
+    kill_hosts(&cluster, &["host-2", "host-3"]);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let config_paths = ["host-2", "host-3"].map(|host| format!("cluster/hosts/{host}/agent.toml"));
+    let _agents = config_paths.map(|path| ChildAgent::spawn_agent(&cluster, &path));
+    wait_for_listing(&cluster, &[["one", "lost"]]);
+    assert!(cluster.run_command("match logs one").starts_with(&output));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_hands_over_its_results_while_the_recovery_waits_for_two_others() {
+    let (mut etcd, cluster) = start_hosts(5).await;
+    let summary =
+        cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-2");
+    cluster.run_command("match stop one");
+    let id = get_text(&summary["id"]);
+    let get_directory = |host| cluster.get_path(format!("cluster/hosts/{host}/state/results/{id}"));
+    wait_until(|| get_directory("host-1").join("record").exists(), TIMEOUT);
+    select_first_agent(&cluster);
+    etcd.kill_member(0).unwrap();
+    kill_hosts(&cluster, &["host-4", "host-5"]);
+    etcd.replace_data(None).await.unwrap();
+    wait_for_refusal(&cluster, "host-4, host-5");
+
+    cluster.run_command("host drain host-1");
+    assert!(crate::stored_results::has_archive(&get_directory("host-3")));
+    cluster.expect_failure("match list", "have not reported their matches");
+}
+
+/// Returns a backup in which a match runs, and three hosts that have since deleted its results.
+async fn start_with_expired_match() -> (LocalEtcd, TestCluster, TempDir) {
+    let mut etcd = start_etcd().await;
+    let url = etcd.get_endpoints().remove(0);
+    let cluster = TestCluster::start_cluster(&format!(
+        "--hosts 3 --gateways 0 --failure-timeout 1s --retention 2s --etcd {url}"
+    ));
+    cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-2");
+    let backup = back_up_data(&mut etcd).await;
+    // The match can expire before the command has read its end.
+    let has_expired = || {
+        cluster.create_command("match stop one").output().unwrap();
+        ["host-1", "host-2"].iter().all(|host| {
+            let path = cluster.get_path(format!("cluster/hosts/{host}/state/expired-matches"));
+            path.metadata().is_ok_and(|metadata| metadata.len() > 0)
+        })
+    };
+    wait_until(has_expired, TIMEOUT);
+    etcd.kill_member(0).unwrap();
+    (etcd, cluster, backup)
+}
+
+/// A recorded loss would expire too, but only after its event. One that is not final is right while no host of a
+/// member runs.
+#[track_caller]
+fn assert_no_loss(cluster: &TestCluster) {
+    let is_empty =
+        || cluster.create_command("match list --json").output().unwrap().stdout == b"[]\n";
+    wait_until(is_empty, TIMEOUT);
+    let events = cluster.run_command("events");
+    assert!(!events.contains(r#""is_final":true"#), "{events}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_match_that_has_expired_since_the_backup_is_not_lost_after_a_restart_of_all_agents() {
+    let (mut etcd, cluster, backup) = start_with_expired_match().await;
+    kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    // The other host of the match stays down.
+    let _agent = ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-1/agent.toml");
+    select_first_agent(&cluster);
+    assert_no_loss(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_records_does_not_record_the_loss_of_a_match_that_has_expired_since_the_backup() {
+    let (mut etcd, cluster, backup) = start_with_expired_match().await;
+    select_first_agent(&cluster);
+    kill_hosts(&cluster, &["host-2", "host-3"]);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    wait_for_refusal(&cluster, "host-2, host-3");
+    cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
+    assert_no_loss(&cluster);
+}

@@ -1,0 +1,24 @@
+# RE4: `accept-records` still resumed a replaced member
+
+**Found by** the author of [the first fix](RE4-MA1-replaced-member-is-trusted.md), a model, by reasoning.
+
+**Symptom.** The match goes back, and players receive ticks again, although the operator has not allowed that.
+
+**Cause.** Beside two dead hosts, a member was trusted if it had answers of etcd for as long as any survivor. The survivors cannot tell these two executions apart:
+
+1. etcd fails. A moment later, the primary and another host die.
+2. A zone with etcd, the primary and another host is cut off. The primary drops its other followers and plays on. Then the zone dies.
+
+A host whose agent had restarted also counted as a witness, although its disk may be new, or its last record unsaved.
+
+**Fix.** A match continues by default only if at most one host may have forgotten a later record. Such a host has not reported, was just removed, or has restarted since the member last had an answer.
+The times of the answers no longer decide. They mark each uncertain match as `connected` or `cut off`, and `--if-uncertain continue-connected` is the earlier rule as an explicit choice.
+If that choice is wrong, [no player receives a second history](AL1-second-history.md).
+
+**Rejected.** Dropping the evidence: after the loss of a rack, the operator would have to continue all matches or none.
+
+**Cost.** If etcd loses data while two hosts die or restart, each match whose primary cannot restore its record needs that option.
+
+**What remains.** A host that joined after all survivors had lost etcd is unknown to them, and is not counted.
+
+**Tests.** `beside_two_dead_hosts_a_match_continues_only_by_the_choice_of_an_operator`, `beside_one_dead_host_a_match_is_uncertain_if_another_host_has_restarted`.
