@@ -218,6 +218,10 @@ impl HostListFollower {
         let mut polled_at = Instant::now();
         loop {
             sleep(add_jitter(MIN_POLL_INTERVAL)).await;
+            // Each listing would return all hosts, and be discarded.
+            if self.should_keep_hosts() {
+                continue;
+            }
             let host_count = self.shared.lock_placement().get_host_count();
             let choice_count = self.shared.primary_choice_count.load(Ordering::Relaxed);
             let mut is_scan_due = choice_count * HOSTS_PER_PRIMARY_CHOICE >= host_count;

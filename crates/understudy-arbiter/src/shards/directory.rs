@@ -8,7 +8,8 @@
 //! - A client that replaces or deletes a pointer reads it, then writes that fence if the record is
 //!   absent, and then changes the pointer unless it was written again.
 //!
-//! So a creator that is paused between its two writes cannot finish after it has lost the pointer.
+//! So a creator that is paused between its two writes cannot finish after it has lost the pointer. A restoration
+//! that finds a pointer to its own shard takes it from nobody, and writes it again without the fence.
 //! A pointer without a record means that the key is absent, and a listing deletes it, unless its shard is
 //! recovering from a data loss: it then leads each client to that shard. Only a restore
 //! leaves a record without a pointer; see [`crate::Arbiter::restore_pointers`].
@@ -159,6 +160,16 @@ impl Shards {
                     }
                 }
                 Outcome::Read(None) => Revision(0),
+                // All hosts of a match restore it at once. With fences, they would fail the creations of each other.
+                Outcome::Read(Some(entry))
+                    if matches!(purpose, Creation::Restoration { .. })
+                        && decode_pointer(&entry) == Some(shard_index) =>
+                {
+                    match self.read_shard_key(call, shard_index, key).await? {
+                        None => entry.revision,
+                        record => return Ok(Outcome::Read(record)),
+                    }
+                }
                 Outcome::Read(Some(entry)) => match self.fence_pointer(call, &entry).await? {
                     Some(record) => return Ok(Outcome::Read(Some(record))),
                     None => entry.revision,
@@ -267,6 +278,7 @@ impl Shards {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::format_fence_key;
     use crate::{Arbiter, ListOptions};
     use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
     use understudy_protocol::records::MatchRecord;
@@ -319,6 +331,29 @@ mod tests {
                 shards.read_key(create_call(), 0, &format!("matches/{name}")).await.unwrap();
             assert_eq!(entry.unwrap().value, expected.as_bytes());
         }
+    }
+
+    #[tokio::test]
+    async fn a_restoration_renews_a_pointer_to_its_shard_and_fences_no_other_restoration() {
+        let (_clusters, arbiter) = start_shards().await;
+        let (shards, create_call, key) =
+            (&arbiter.shards, || Call::new(Queue::Claims), "matches/a");
+        let store = shards.get_store(create_call(), 1).await.unwrap();
+        assert!(store.read_key(create_call(), key).await.unwrap().is_none());
+        shards.root.write_key(create_call(), key, None, Some(&encode_pointer(1))).await.unwrap();
+        let read_pointer =
+            async || shards.root.read_key(create_call(), key).await.unwrap().unwrap();
+        let first_pointer = read_pointer().await;
+
+        let purpose =
+            Creation::Restoration { id: MatchId(1), shard_revision: arbiter.get_shard_revision(1) };
+        shards.create_key(create_call(), 1, key, b"first", purpose).await.unwrap();
+        let outcome = shards.create_key(create_call(), 1, key, b"second", purpose).await.unwrap();
+        assert!(matches!(&outcome, Outcome::Read(Some(it)) if it.value == b"first"), "{outcome:?}");
+        // A client that has fenced the first pointer can no longer delete it.
+        assert!(read_pointer().await.revision > first_pointer.revision);
+        let fence = store.read_key(create_call(), &format_fence_key(key)).await.unwrap();
+        assert!(fence.is_none(), "{fence:?}");
     }
 
     #[tokio::test]
