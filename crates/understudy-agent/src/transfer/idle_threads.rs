@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
+use understudy_core::replica::TransferKind;
 
 /// Work that takes longer continues at normal priority, so that a saturated host still gets its spares.
 const MAX_IDLE_PRIORITY_TIME: Duration = Duration::from_secs(3);
@@ -24,6 +25,16 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
         .enable_all()
         .build()
 });
+
+/// A copy of a process with at most this much private memory takes a few milliseconds of CPU time, in about 20
+/// handoffs between threads. On a busy host, each of those would wait far longer for an idle core.
+const MAX_SMALL_COPY_BYTES: u64 = 4 << 20;
+
+/// Returns whether a transfer of `kind` creates a member from a process with so few `private_bytes` that it needs
+/// neither these threads nor a paced pass.
+pub(super) fn is_small_copy(kind: TransferKind, private_bytes: u64) -> bool {
+    kind != TransferKind::Staging && private_bytes <= MAX_SMALL_COPY_BYTES
+}
 
 /// Returns whether the caller runs on one of these threads.
 pub(super) fn has_idle_priority() -> bool {

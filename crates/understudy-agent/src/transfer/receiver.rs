@@ -15,7 +15,7 @@ use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::artifacts::{MAX_URGENT_BYTES, find_artifact_lengths};
 use super::content::{accept_contents, answer_query, send_content};
-use super::idle_threads::run_at_idle_priority;
+use super::idle_threads::{is_small_copy, run_at_idle_priority};
 use super::images::serve_image;
 use super::messages::{
     FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource, get_traffic_class,
@@ -228,7 +228,9 @@ impl Receiver {
             }
             Err(Err(error)) => return self.finish_exchange(Err(error)).await,
         };
-        let can_wait = self.transfer.kind.is_queued() && !self.transfer.is_for_new_match;
+        let can_wait = self.transfer.kind.is_queued()
+            && !self.transfer.is_for_new_match
+            && !is_small_copy(self.transfer.kind, self.process_load.private_bytes);
         let work = async move {
             let result = self.receive_items(spare).await;
             Ok(self.finish_exchange(result).await)

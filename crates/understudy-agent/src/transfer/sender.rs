@@ -23,7 +23,7 @@ use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, PageBuffer};
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::buffering::{fill_buffer, needs_staging_pass, take_snapshot};
 use super::content::wait_for_contents;
-use super::idle_threads::{has_idle_priority, run_at_idle_priority};
+use super::idle_threads::{has_idle_priority, is_small_copy, run_at_idle_priority};
 use super::messages::{
     ContentOffer, FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource,
     get_traffic_class,
@@ -173,8 +173,9 @@ impl Transfer {
         self.send_artifacts(&request.prerequisites).await?;
         let is_background =
             matches!(self.kind, TransferKind::Background | TransferKind::SecondSpare);
+        let is_small = is_small_copy(self.kind, self.repair_chunk.match_bytes);
         if self.kind == TransferKind::Staging
-            || (is_background && needs_staging_pass(&self.source, &manifest)?)
+            || (is_background && !is_small && needs_staging_pass(&self.source, &manifest)?)
         {
             let is_new_match = request.transfer.is_for_new_match;
             let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };
