@@ -4,6 +4,7 @@
 //! and outlives a transfer that is cancelled.
 
 mod holders;
+mod index_deltas;
 mod lazy_trees;
 mod maintenance;
 mod source;
@@ -26,6 +27,7 @@ use understudy_supervisor::ContentReader;
 
 pub(super) use self::holders::answer_query;
 pub(crate) use self::holders::fetch_from_any_host;
+pub(super) use self::index_deltas::send_index_delta;
 pub(crate) use self::lazy_trees::run_tree_completion;
 use self::lazy_trees::{check_own_tree, complete_tree};
 pub(crate) use self::maintenance::{run_cache_eviction, run_cache_repair};

@@ -59,6 +59,8 @@ pub(crate) enum Request {
     FindContents(Vec<ContentReference>),
     /// Asks for an image. `images/exchange.rs` has the messages that follow.
     FetchImage(understudy_images::ImageKey),
+    /// Asks for one frame with the difference between this index and the one that has these blocks.
+    FetchIndexDelta { index: ContentReference, block_hashes: Vec<u64> },
 }
 
 /// One part of a transfer.

@@ -14,7 +14,7 @@ use understudy_results::Stream;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::artifacts::{MAX_URGENT_BYTES, find_artifact_lengths};
-use super::content::{accept_contents, answer_query, send_content};
+use super::content::{accept_contents, answer_query, send_content, send_index_delta};
 use super::idle_threads::{is_small_copy, run_at_idle_priority};
 use super::images::serve_image;
 use super::messages::{
@@ -76,6 +76,11 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
             Request::FetchContent(content) => {
                 if let Err(error) = send_content(&host, &mut link, &content).await {
                     return tracing::warn!(hash = %content.hash, "cannot send content: {error:#}");
+                }
+            }
+            Request::FetchIndexDelta { index, block_hashes } => {
+                if let Err(error) = send_index_delta(&host, &mut link, index, block_hashes).await {
+                    return tracing::debug!("cannot send the delta of an index: {error:#}");
                 }
             }
             Request::FetchImage(key) => {

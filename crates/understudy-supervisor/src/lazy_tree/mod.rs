@@ -1,5 +1,6 @@
 //! Trees whose index is fixed in advance, and whose files a host loads when a match opens them.
 
+mod delta;
 mod notifications;
 mod scan;
 mod status;

@@ -44,7 +44,7 @@ struct DownloadBrokenOff(String);
 pub(super) struct ContentSource {
     pub(super) host: Arc<Host>,
     pub(super) source: HostIdentity,
-    priority: Priority,
+    pub(super) priority: Priority,
     /// Another source, which has stalled. Its acquisitions are replaced instead of joined.
     stalled_source: Option<AgentId>,
 }
@@ -178,6 +178,7 @@ impl ContentSource {
                 // An index holds the timestamps of the host that captured the tree.
                 if cache.contains_hash(&content.hash)
                     || (!content.is_tree() && source.import_part(part, &progress).await)
+                    || source.download_index_delta(&content, &progress).await?
                 {
                     return Ok(());
                 }
@@ -319,7 +320,7 @@ impl ContentSource {
     }
 
     /// Waits for an exchange with the source. Only data that moves on the path counts as `progress`.
-    async fn wait_for_source<T>(
+    pub(super) async fn wait_for_source<T>(
         &self,
         exchange: impl Future<Output = T>,
         monitor: Option<&mut LinkMonitor>,
