@@ -210,6 +210,7 @@ mod tests {
     fn largest_log_fragment_fits_one_datagram() {
         let append = Append {
             base: Some(EntryPosition { epoch: Epoch(u64::MAX), offset: u64::MAX }),
+            is_base_presumed: true,
             fragment: Fragment { offset: u64::MAX, bytes: &[0; MAX_FRAGMENT_BYTES] },
             released_offset: u64::MAX,
             retained_offset: u64::MAX,

@@ -44,6 +44,8 @@ enum Stage {
 pub(super) struct Claimant {
     stage: Stage,
     sealed_members: Vec<SealedMember>,
+    /// The ends of the logs of members that suspected the predecessor, by their polls. They promise nothing.
+    polled_logs: Vec<(ReplicaId, EntryPosition)>,
     /// The members whose log has not arrived.
     failed_sources: Vec<ReplicaId>,
     started_at: HostTime,
@@ -52,15 +54,24 @@ pub(super) struct Claimant {
 }
 
 impl Claimant {
-    pub fn new(now: HostTime, state: &mut ReplicaState) -> Self {
+    pub fn new(
+        now: HostTime,
+        state: &mut ReplicaState,
+        polled_logs: Vec<(ReplicaId, EntryPosition)>,
+    ) -> Self {
         state.timers.set_timer(Timer::Transmission, now);
         Self {
             stage: Stage::Sealing,
             sealed_members: Vec::new(),
+            polled_logs,
             failed_sources: Vec::new(),
             started_at: now,
             blocked_since: None,
         }
+    }
+
+    pub fn get_start_time(&self) -> HostTime {
+        self.started_at
     }
 
     pub fn get_sealed_members(&self) -> &[SealedMember] {
@@ -72,6 +83,16 @@ impl Claimant {
         let own_reply = state.create_seal_reply(now);
         let replies = self.sealed_members.iter().map(|it| (it.received_at, &it.reply));
         find_lease_end(replies.chain([(now, &own_reply)]))
+    }
+
+    /// Returns the end of the log of `replica` by its poll, if the local log contains it.
+    pub fn find_polled_log_end(
+        &self,
+        replica: ReplicaId,
+        state: &ReplicaState,
+    ) -> Option<EntryPosition> {
+        let (_, log_end) = *self.polled_logs.iter().find(|(it, _)| *it == replica)?;
+        state.log.find_floor(log_end).filter(|floor| *floor == log_end)
     }
 
     fn is_sealed(&self, replica: ReplicaId) -> bool {
@@ -210,9 +231,17 @@ impl Claimant {
         let has_process = state.process.is_some()
             || self.sealed_members.iter().any(|it| it.reply.execution.process.is_some());
         let is_in_grace = state.timers.is_running(Timer::SealGrace, now);
+        let has_verifier = (self.sealed_members.iter()).any(|it| {
+            it.reply.execution.process.is_some_and(|it| it.certification_position.is_none())
+        });
+        // The first append can follow the seal of a member that has nothing to add, and need not wait for its reply.
+        let is_awaited = |member: &Member| {
+            is_alive(member)
+                && !(has_verifier && self.find_polled_log_end(member.replica, state).is_some())
+        };
         if self
             .list_unsealed_members(state)
-            .any(|member| !has_process || (is_in_grace && is_alive(member)))
+            .any(|member| !has_process || (is_in_grace && is_awaited(member)))
         {
             return false;
         }

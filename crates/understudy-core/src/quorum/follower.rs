@@ -17,7 +17,7 @@ use super::state::ReplicaState;
 use super::suspicion::{Candidate, Opinion, Suspicion};
 use super::timers::{
     BATCH_INTERVAL, KEEPALIVE_INTERVAL, LATE_CLAIM_TIMEOUT, LEARNER_TIMEOUT, MAX_RETRY_DELAY,
-    MIN_RETRY_DELAY, QUORUM_TIMEOUT, RIVALRY_DELAY, SLOW_TAKEOVER_TIME, Timer,
+    MIN_RETRY_DELAY, MIN_TAKEOVER_TIME, QUORUM_TIMEOUT, RIVALRY_DELAY, SLOW_TAKEOVER_TIME, Timer,
     adapt_batch_interval,
 };
 use crate::detector::{PeerHealth, compute_takeover_timeout};
@@ -202,6 +202,28 @@ impl Follower {
         self.suspicion.as_ref().map(Suspicion::get_start_time)
     }
 
+    /// Lists the ends of the logs of the other followers by their polls, if this is the backup. It is then the
+    /// verifier of the latest digest entries too, so that no other seal reply would void one.
+    pub fn list_polled_logs(
+        &self,
+        now: HostTime,
+        state: &ReplicaState,
+    ) -> Vec<(ReplicaId, EntryPosition)> {
+        let suspicion =
+            self.suspicion.as_ref().filter(|_| self.get_priority(state) == ClaimPriority::Backup);
+        suspicion.map(|suspicion| suspicion.list_logs(now)).unwrap_or_default()
+    }
+
+    /// Returns when the takeover began in which this member takes part, if there is one.
+    pub fn find_takeover_start(&self, now: HostTime, state: &ReplicaState) -> Option<HostTime> {
+        let is_new_epoch = now - self.started_at < SLOW_TAKEOVER_TIME
+            && state.released.is_some_and(|it| it.position.epoch < state.get_epoch());
+        (is_new_epoch.then_some(self.started_at))
+            .or(self.get_suspicion_time())
+            .or(self.takeover_request.map(|(_, requested_at)| requested_at))
+            .filter(|_| state.is_member())
+    }
+
     /// Handles a message of the current epoch from `sender`, and returns the answer.
     pub fn handle_body(
         &mut self,
@@ -217,9 +239,15 @@ impl Follower {
                 self.suspicion.iter_mut().for_each(|suspicion| suspicion.record_answer(now));
             }
             (Some(0), _) => self.reset_silence(now, state),
-            (Some(member_index), &Body::Poll { priority, is_answer }) => {
+            (Some(member_index), &Body::Poll { priority, log_end, is_answer }) => {
                 if let Some(suspicion) = &mut self.suspicion {
-                    suspicion.record_opinion(Opinion { member_index, priority, observed_at: None });
+                    suspicion.record_opinion(Opinion {
+                        member_index,
+                        replica: sender,
+                        priority,
+                        log_end,
+                        observed_at: None,
+                    });
                 }
                 return Ok((!is_answer).then(|| self.create_poll(state, true)));
             }
@@ -266,7 +294,11 @@ impl Follower {
             state.close_epoch();
         }
         let was_matched = self.receiver.is_matched();
-        append.base.into_iter().for_each(|base| self.receiver.match_base(state, base));
+        let log_end = state.log.get_end().position;
+        if let Some(base) = append.base.filter(|base| !append.is_base_presumed || *base == log_end)
+        {
+            self.receiver.match_base(state, base);
+        }
         self.receiver.receive_fragment(state, append.fragment, state.get_epoch())?;
         let is_contiguous = matches!(
             self.receiver.get_progress(state),
@@ -317,6 +349,14 @@ impl Follower {
             .then_some(Completion::Retired)
     }
 
+    /// Returns the silence that the delays of the primary explain. Its lease follows its response time, and no successor
+    /// could send before that ends. The bound is that of the failure detector.
+    fn get_response_timeout(&self, state: &ReplicaState) -> Duration {
+        let lease_duration =
+            self.latest_append.map_or(Duration::ZERO, |it| it.lease.get_duration());
+        lease_duration.saturating_sub(MIN_TAKEOVER_TIME).min(2 * state.settings.failure_timeout)
+    }
+
     /// Starts or ends the suspicion. Returns why the primary counts as failed, if it does.
     fn watch_primary(
         &mut self,
@@ -331,14 +371,20 @@ impl Follower {
         // also sends only keepalives.
         let keepalive_delay =
             if self.has_seen_live_host { Duration::ZERO } else { KEEPALIVE_INTERVAL };
-        let min_silence = state.settings.lease_duration + keepalive_delay;
+        let response_timeout = self.get_response_timeout(state);
+        let min_silence = state.settings.lease_duration.max(response_timeout) + keepalive_delay;
         // The thread of the heartbeats can stall alone, so the backup also asks the primary. No other follower
         // acts this early: the backup has the longest log, and all players know its address.
         let is_overdue = state.has_spare_member() && environment.is_overdue(primary.host.agent);
         self.is_probing = is_overdue && self.get_priority(state) == ClaimPriority::Backup;
-        let timeout = compute_takeover_timeout(state.settings.failure_timeout);
+        let timeout =
+            compute_takeover_timeout(state.settings.failure_timeout).max(response_timeout);
         let suspicion = self.suspicion.as_ref().filter(|_| self.is_probing);
-        match suspicion.and_then(|it| it.find_probe_deadline(timeout)) {
+        let earliest_deadline = self.last_received_at + response_timeout;
+        match suspicion
+            .and_then(|it| it.find_probe_deadline(timeout))
+            .map(|it| it.max(earliest_deadline))
+        {
             Some(deadline) => state.timers.set_timer(Timer::Probe, deadline),
             None => state.timers.stop_timer(Timer::Probe),
         }
@@ -486,6 +532,7 @@ impl Follower {
     fn create_poll(&self, state: &ReplicaState, is_answer: bool) -> Body<'static> {
         Body::Poll {
             priority: self.suspicion.as_ref().map(|_| self.get_priority(state)),
+            log_end: state.log.get_end().position,
             is_answer,
         }
     }

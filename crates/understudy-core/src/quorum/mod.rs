@@ -48,3 +48,4 @@ pub use self::node::{Activity, Node};
 pub use self::primary::DriftSteps;
 pub use self::process::StepResult;
 pub use self::snapshot::{Snapshot, SnapshotError};
+pub(crate) use self::timers::SLOW_TAKEOVER_TIME;

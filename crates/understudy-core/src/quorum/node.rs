@@ -16,7 +16,7 @@ use super::log::MalformedEntry;
 use super::primary::{DriftSteps, Primary};
 use super::snapshot::{Snapshot, SnapshotError};
 use super::state::ReplicaState;
-use super::timers::{KEEPALIVE_INTERVAL, Timer};
+use super::timers::{KEEPALIVE_INTERVAL, SLOW_TAKEOVER_TIME, Timer};
 
 #[derive(Debug)]
 pub(super) enum Role {
@@ -202,8 +202,12 @@ impl Node {
             state.timers = Default::default();
             state.drop_unstored_entries();
             self.role = match &self.role {
-                _ if configuration.get_primary().replica == state.get_id() => {
-                    Role::Claimant(Claimant::new(now, state))
+                role if configuration.get_primary().replica == state.get_id() => {
+                    let polled_logs = match role {
+                        Role::Follower(follower) => follower.list_polled_logs(now, state),
+                        _ => Vec::new(),
+                    };
+                    Role::Claimant(Claimant::new(now, state, polled_logs))
                 }
                 Role::Follower(follower) => {
                     Role::Follower(Box::new(follower.enter_epoch(now, state)))
@@ -313,13 +317,8 @@ impl Node {
             }
             Role::Claimant(claimant) => {
                 if claimant.update_state(now, state, environment) {
-                    let lease_end = claimant.find_lease_end(now, state);
-                    self.role = Role::Primary(Box::new(Primary::new(
-                        now,
-                        state,
-                        lease_end,
-                        claimant.get_sealed_members(),
-                    )));
+                    self.role =
+                        Role::Primary(Box::new(Primary::from_claimant(now, state, claimant)));
                 }
             }
             Role::Primary(primary) => {
@@ -455,6 +454,17 @@ impl Node {
     pub fn find_verdict_time(&self) -> Option<HostTime> {
         let Role::Follower(follower) = &self.role else { return None };
         follower.has_verdict.then_some(HostTime(0)).or(self.state.timers.get_deadline(Timer::Probe))
+    }
+
+    /// Returns whether this member suspects its primary, claims, or waits for the first release of a new epoch.
+    /// A takeover that has lasted `SLOW_TAKEOVER_TIME` waits for more than cores, and no longer counts.
+    pub fn is_in_takeover(&self, now: HostTime) -> bool {
+        let started_at = match &self.role {
+            Role::Follower(follower) => follower.find_takeover_start(now, &self.state),
+            Role::Claimant(claimant) => Some(claimant.get_start_time()),
+            Role::Primary(_) | Role::Completed(_) => None,
+        };
+        started_at.is_some_and(|it| now - it < SLOW_TAKEOVER_TIME)
     }
 
     /// Returns whether this is a primary for which an earlier one may have released `step`.

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use understudy_protocol::replication::ClaimPriority;
+use understudy_protocol::ids::ReplicaId;
+use understudy_protocol::replication::{ClaimPriority, EntryPosition};
 use understudy_protocol::time::HostTime;
 
 use super::timers::{KEEPALIVE_INTERVAL, POLL_TIMEOUT, SILENCE_TIMEOUT, SLOW_TAKEOVER_TIME};
@@ -15,8 +16,10 @@ use crate::detector::OVERDUE_GRACE;
 pub(super) struct Opinion {
     /// The index of that follower among the members.
     pub member_index: usize,
+    pub replica: ReplicaId,
     /// Present if it suspects the primary.
     pub priority: Option<ClaimPriority>,
+    pub log_end: EntryPosition,
     /// The time of the first update after its arrival. A busy driver makes that call much later.
     pub observed_at: Option<HostTime>,
 }
@@ -68,6 +71,12 @@ impl Suspicion {
     /// Returns whether another follower has just answered, whatever its opinion is.
     pub fn has_answer(&self, now: HostTime) -> bool {
         self.list_valid_opinions(now).next().is_some()
+    }
+
+    /// Lists the ends of the logs of the followers that suspect the primary too.
+    pub fn list_logs(&self, now: HostTime) -> Vec<(ReplicaId, EntryPosition)> {
+        let opinions = self.list_valid_opinions(now).filter(|it| it.priority.is_some());
+        opinions.map(|opinion| (opinion.replica, opinion.log_end)).collect()
     }
 
     pub fn record_probe(&mut self, now: HostTime) {
@@ -140,7 +149,9 @@ mod tests {
                 for (member_index, &priority) in [1, 3].into_iter().zip(priorities) {
                     suspicion.record_opinion(Opinion {
                         member_index,
+                        replica: ReplicaId(member_index as u64),
                         priority,
+                        log_end: EntryPosition::default(),
                         observed_at: Some(now),
                     });
                 }

@@ -70,7 +70,7 @@ pub(super) const MAX_MEMORY_REPAIR_DELAY: Duration = Duration::from_secs(300);
 /// The validity of the answer to a poll, and the time after which its absence counts.
 pub(super) const POLL_TIMEOUT: Duration = from_milliseconds(40);
 /// A takeover that lasts this long has met another obstacle, so its replicas read the record and poll less.
-pub(super) const SLOW_TAKEOVER_TIME: Duration = from_milliseconds(900);
+pub(crate) const SLOW_TAKEOVER_TIME: Duration = from_milliseconds(900);
 /// A member that is deposed by the one that it has just replaced for silence does not claim until the record has
 /// been unchanged for this long, or this time and that of a copy have passed. Both are alive, and each further
 /// takeover would fail the change of members of the other.

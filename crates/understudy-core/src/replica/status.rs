@@ -8,7 +8,7 @@ use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::environment::{Completion, Prerequisites};
-use crate::quorum::{Activity, Node};
+use crate::quorum::{Activity, Node, SLOW_TAKEOVER_TIME};
 
 /// The bound on the length of [`Replica::list_watched_hosts`]: seven peers, the target of a copy, and
 /// the host with staged pages.
@@ -177,6 +177,15 @@ impl Replica {
             _ => false,
         };
         is_complete && self.is_staging_settled()
+    }
+
+    /// Returns whether players wait for a takeover in which this replica takes part, so that a busy driver
+    /// should serve it first.
+    pub fn is_in_takeover(&self, now: HostTime) -> bool {
+        let is_resuming = self.reporter.has_unfinished_reports()
+            && self.get_epoch() > Epoch(1)
+            && now - self.epoch_started_at < SLOW_TAKEOVER_TIME;
+        (is_resuming || self.node.is_in_takeover(now)) && self.get_player_count() > 0
     }
 
     /// Returns when this replica will probably send a claim. A past time means within a few round trips.

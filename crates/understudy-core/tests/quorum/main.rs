@@ -13,3 +13,4 @@ mod program;
 mod races;
 mod scenarios;
 mod search;
+mod takeover_stages;

@@ -119,6 +119,8 @@ pub enum Body<'a> {
     Poll {
         /// Present if the sender suspects the primary.
         priority: Option<ClaimPriority>,
+        /// The end of the log of the sender, from which a successor can send its own without a seal reply.
+        log_end: EntryPosition,
         /// Whether this answers a poll.
         is_answer: bool,
     },
@@ -177,6 +179,8 @@ pub struct Fragment<'a> {
 pub struct Append<'a> {
     /// Until the logs match: the last entry of the primary that the receiver may have too.
     pub base: Option<EntryPosition>,
+    /// Whether `base` comes from a poll. It may then precede the common prefix, and counts only at the end of a log.
+    pub is_base_presumed: bool,
     /// The log bytes.
     #[serde(borrow)]
     pub fragment: Fragment<'a>,

@@ -81,6 +81,9 @@ pub struct FleetOptions {
     /// The factor by which the turns of the last host are longer still.
     #[arg(long, default_value_t = 1, requires = "advance_microseconds")]
     pub slow_host_factor: u16,
+    /// The mean one-way delay between hosts. Each packet takes between a half and three halves of it.
+    #[arg(long, default_value_t = 1_000)]
+    pub latency_microseconds: u32,
     /// The time for which each request to the arbiter waits, from the first loss on.
     #[arg(long, default_value_t = 0)]
     pub arbiter_delay_milliseconds: u16,
@@ -187,6 +190,7 @@ pub(super) fn create_scenario(options: &FleetOptions) -> Scenario {
         host_count,
         rack_count: host_count.min(MAX_RACK_COUNT),
         zone_count: if options.failure == Failure::Zone { ZONE_COUNT } else { 0 },
+        latency: Time::from(options.latency_microseconds) * MICROSECOND,
         link_bytes_per_second: UNLIMITED_BYTES_PER_SECOND,
         failure_timeout: Duration::from_millis(options.failure_timeout_milliseconds.into()),
         arbiter_shard_count: options.arbiter_shard_count.into(),

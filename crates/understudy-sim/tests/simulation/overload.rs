@@ -2,7 +2,9 @@
 
 use understudy_protocol::replication::TakeoverCause;
 use understudy_sim::scenario::Target::{Host, Member};
-use understudy_sim::scenario::{Copies, Fault, PlannedFault, ShardLoad, Target, Trigger};
+use understudy_sim::scenario::{
+    Copies, Direction, Fault, Impairment, PlannedFault, Remote, ShardLoad, Target, Trigger,
+};
 use understudy_sim::time::{MILLISECOND, SECOND};
 
 use crate::plans::{SETTLED_TIME, plan_fault};
@@ -44,6 +46,17 @@ fn late_follower_does_not_depose_a_primary_whose_messages_it_has_not_read() {
     let faults = [plan_fault(SETTLED_TIME, Member(1), Fault::OverloadShard(load), 12_000)];
     let outcomes = run_choices(&[Copies::Two], 2, &faults, |_| {});
     assert_each(&outcomes, |it| it.takeover_count == 0);
+}
+
+/// The thread of the heartbeats can wait for a core while the shards run.
+#[test]
+fn late_primary_that_is_heard_outlasts_a_gap_in_its_heartbeats() {
+    let impairment = Impairment { drops_heartbeats: true, ..Impairment::default() };
+    let gap = Fault::Network(Remote::All, Direction::Outbound, impairment);
+    let mut faults = [0, 1, 2, 3].map(|host| overload_shard(Host(host), 15)).to_vec();
+    faults.push(plan_fault(SETTLED_TIME + 1_000, Member(0), gap, 150));
+    let outcomes = run_choices(&[Copies::Four], 4, &faults, |_| {});
+    assert_each(&outcomes, |it| !it.takeover_causes.contains(&TakeoverCause::HostFailed));
 }
 
 #[test]

@@ -32,7 +32,7 @@ use self::drift::Votes;
 use self::hand_over::DepartureScan;
 use self::progress::{Condition, Progress};
 use self::slowness::SlownessMonitor;
-use super::claimant::SealedMember;
+use super::claimant::{Claimant, SealedMember};
 use super::environment::Environment;
 use super::log::{Boundary, LoggedDigest};
 use super::members::JointQuorum;
@@ -199,6 +199,20 @@ impl Primary {
         }
     }
 
+    /// Creates the primary that `claimant` becomes.
+    pub fn from_claimant(now: HostTime, state: &mut ReplicaState, claimant: &Claimant) -> Self {
+        let lease_wait_end = claimant.find_lease_end(now, state);
+        let mut primary = Self::new(now, state, lease_wait_end, claimant.get_sealed_members());
+        for follower in &mut primary.followers {
+            follower.round_trip.predict_sample(2 * (now - claimant.get_start_time()));
+            let log_end = claimant.find_polled_log_end(follower.get_id(), state);
+            if let Some(log_end) = log_end.filter(|_| follower.execution.is_none()) {
+                follower.probe_position(&state.log, log_end);
+            }
+        }
+        primary
+    }
+
     pub fn prefetch_state(&self) {
         prefetch_value(self);
         prefetch_value(&self.followers[..]);
@@ -358,7 +372,8 @@ impl Primary {
                 follower.record_execution(now, reply.execution);
             }
             Body::Poll { is_answer: false, .. } => {
-                return Some(Body::Poll { priority: None, is_answer: true });
+                let log_end = state.log.get_end().position;
+                return Some(Body::Poll { priority: None, log_end, is_answer: true });
             }
             Body::Depart(departure) => follower.departure = Some(((**departure).clone(), now)),
             _ => {}

@@ -30,6 +30,11 @@ impl RoundTrip {
         (3 * self.mean).max(burst_duration).min(MAX_LEASE_DURATION)
     }
 
+    /// Makes the leases outlast a round trip of `sample`, until the first one is measured.
+    pub fn predict_sample(&mut self, sample: Duration) {
+        self.latest = sample;
+    }
+
     pub fn add_sample(&mut self, now: HostTime, sample: Duration) {
         self.latest = sample;
         // One pause must not inflate the estimate, but a slower link must still raise it. A pause makes the

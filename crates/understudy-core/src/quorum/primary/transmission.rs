@@ -113,6 +113,7 @@ impl Primary {
             let mut needs_configuration = follower.revision != Some(state.configuration.revision);
             let append = Append {
                 base: None,
+                is_base_presumed: follower.execution.is_none(),
                 fragment: Fragment { offset: 0, bytes: &[] },
                 released_offset: state.get_released_offset(),
                 retained_offset: state.log.get_start().position.offset,
