@@ -6,6 +6,7 @@ use std::net::UdpSocket;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -42,9 +43,16 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
     configure_allocator(config.limits.get_shard_count());
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     // The shards and the API have their own threads. These serve the arbiter and state transfers.
+    let worker_count = (2 * config.limits.get_shard_count()).clamp(4, 16);
+    let thread_count = AtomicUsize::new(0);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((2 * config.limits.get_shard_count()).clamp(4, 16))
+        .worker_threads(worker_count)
         .thread_name("agent-worker")
+        // A claim passes through the workers. They start first, and the threads for blocking calls inherit their slices.
+        .on_thread_start(move || {
+            let is_worker = thread_count.fetch_add(1, Ordering::Relaxed) < worker_count;
+            understudy_supervisor::set_short_time_slices(is_worker);
+        })
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve_until_drained(config));

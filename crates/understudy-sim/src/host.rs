@@ -323,7 +323,7 @@ impl World {
             outgoing.push((get_address_index(address), Box::new(heartbeat)));
         });
         let (sender, health_changes) = (agent.identity.agent, agent.detector.take_health_changes());
-        let has_overdue_change = agent.detector.take_overdue_change();
+        let has_overdue_change = !agent.detector.take_overdue_changes().is_empty();
         let next_poll_at = agent.clock.get_true_time(agent.detector.get_next_deadline());
         let pending_probes = agent.heartbeats.iter().filter(|(.., heartbeat)| is_probe(heartbeat));
         let next_poll_at = pending_probes.fold(next_poll_at, |earliest, (arrival, ..)| {

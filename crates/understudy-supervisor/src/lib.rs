@@ -46,7 +46,7 @@ pub use memory_monitor::read_private_bytes;
 pub use page_buffer::{BufferedSnapshot, PageBuffer, count_manifest_bytes};
 pub use progress::Progress;
 pub use runtime_executable::{RuntimeExecutable, RuntimeTable};
-pub use scheduling::{read_cpu_time, request_short_time_slices, use_idle_priority};
+pub use scheduling::{read_cpu_time, set_short_time_slices, use_idle_priority};
 pub use snapshot::{Snapshot, StagingPass};
 pub use snapshot_port::SnapshotPort;
 pub use step_channel::StepChannel;

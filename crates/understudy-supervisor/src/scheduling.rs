@@ -8,12 +8,13 @@ use rustix::process::{Pid, getpriority_process, setpriority_process};
 /// of them can be runnable at once, and must not starve the heartbeats or the network stack.
 const NICE_INCREMENT: i32 = 5;
 
+/// The shortest time slice that Linux grants.
+const MIN_SLICE_NANOSECONDS: u64 = 100_000;
+
 /// Lowers the priority of a process, and keeps it from preempting the thread that wakes it, which may
 /// have more processes to wake. A host that forbids this only loses the optimisation.
 pub(crate) fn lower_priority(process_id: Pid) {
-    let parameters = libc::sched_param { sched_priority: 0 };
-    // SAFETY: the call only reads `parameters`.
-    unsafe { libc::sched_setscheduler(process_id.as_raw_pid(), libc::SCHED_BATCH, &parameters) };
+    set_urgency(process_id, false);
     let _ = getpriority_process(None)
         .and_then(|nice| setpriority_process(Some(process_id), nice + NICE_INCREMENT));
 }
@@ -25,27 +26,40 @@ pub fn use_idle_priority() {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };
 }
 
-/// Lets this thread preempt others when it wakes, with no greater share of the CPU and no privilege. Linux 6.12
+/// Sets whether this thread preempts others when it wakes, with no greater share of the CPU and no privilege. Linux 6.12
 /// and later take `sched_runtime` of sched_setattr(2) as the time slice. Other hosts only lose the optimisation.
-pub fn request_short_time_slices() {
-    const MIN_SLICE_NANOSECONDS: u64 = 100_000;
-    let Ok(nice) = getpriority_process(None) else { return };
+pub fn set_short_time_slices(is_enabled: bool) {
+    // SAFETY: the call takes no pointer.
+    if unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER {
+        set_time_slice(None, libc::SCHED_OTHER, if is_enabled { MIN_SLICE_NANOSECONDS } else { 0 });
+    }
+}
+
+/// Gives a process short time slices, as [`set_short_time_slices`] does, or the policy of [`lower_priority`] again.
+pub(crate) fn set_urgency(process_id: Pid, is_urgent: bool) {
+    match is_urgent {
+        true => set_time_slice(Some(process_id), libc::SCHED_OTHER, MIN_SLICE_NANOSECONDS),
+        false => set_time_slice(Some(process_id), libc::SCHED_BATCH, 0),
+    }
+}
+
+/// Sets the `policy` of `thread_id` or of this thread, and keeps its nice value. A `slice_nanoseconds` of 0 is the default.
+fn set_time_slice(thread_id: Option<Pid>, policy: libc::c_int, slice_nanoseconds: u64) {
+    let Ok(nice) = getpriority_process(thread_id) else { return };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
+        sched_policy: policy as u32,
         sched_flags: 0,
         sched_nice: nice,
         sched_priority: 0,
-        sched_runtime: MIN_SLICE_NANOSECONDS,
+        sched_runtime: slice_nanoseconds,
         sched_deadline: 0,
         sched_period: 0,
     };
-    // SAFETY: both calls concern this thread, and the second only reads `attributes`, which has its own size.
+    // SAFETY: the call only reads `attributes`, which has its own size.
     unsafe {
-        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
-        }
-    }
+        libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(thread_id), &raw const attributes, 0)
+    };
 }
 
 /// Gives all later children of this thread the same addresses, so that they share the state of the
@@ -72,4 +86,25 @@ pub fn read_cpu_time(process_id: i32) -> Option<Duration> {
             && libc::clock_gettime(clock_id, &mut time) == 0
     };
     is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urgency_changes_the_policy_of_a_process_and_keeps_its_nice_value() {
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let process_id = Pid::from_child(&child);
+        lower_priority(process_id);
+        let nice = getpriority_process(Some(process_id));
+        let states = [true, false].map(|is_urgent| {
+            set_urgency(process_id, is_urgent);
+            // SAFETY: the call takes no pointer.
+            let policy = unsafe { libc::sched_getscheduler(process_id.as_raw_pid()) };
+            (policy, getpriority_process(Some(process_id)))
+        });
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!(states, [(libc::SCHED_OTHER, nice), (libc::SCHED_BATCH, nice)]);
+    }
 }

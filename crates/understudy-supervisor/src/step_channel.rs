@@ -16,7 +16,7 @@ use understudy_protocol::time::GuestTime;
 use crate::ProcessError;
 use crate::Progress;
 use crate::content_access::{ContentAccess, ContentImporter};
-use crate::scheduling::read_cpu_time;
+use crate::scheduling::{read_cpu_time, set_urgency};
 use crate::services::{ChildHandle, Services};
 
 /// The number of bytes of diagnostics that an error quotes.
@@ -146,6 +146,11 @@ impl StepChannel {
     /// Makes the process subject to being killed if it uses far more than `limit_bytes`.
     pub fn set_memory_limit(&self, limit_bytes: u64) {
         self.services.limit_memory(self.child.get_id(), limit_bytes);
+    }
+
+    /// Sets whether the process runs before other match processes when it wakes. Its share of the CPU stays.
+    pub fn set_urgency(&self, is_urgent: bool) {
+        set_urgency(self.child.get_id(), is_urgent);
     }
 
     /// Returns the id of the process on this host.

@@ -1,18 +1,20 @@
 //! The commands that other threads send to a shard.
 
+mod agent_filter;
 mod slot_view;
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use understudy_core::replica::{Replica, ReplicaEvent, SnapshotState, StartFailure};
-use understudy_protocol::ids::{MatchId, ReplicaId, Revision, Step};
+use understudy_protocol::ids::{AgentId, MatchId, ReplicaId, Revision, Step};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
+pub(crate) use self::agent_filter::AgentFilter;
 pub(crate) use self::slot_view::{DepartureWaiter, SlotView};
 use crate::spare_pool::HostedProcess;
 
@@ -54,7 +56,8 @@ pub(crate) struct Mailbox {
     /// Held by a queued visit of all replicas. The shard runs all commands before it advances a
     /// replica, so further such visits wait outside the queue.
     inspection_lock: Arc<Mutex<()>>,
-    has_health_changed: AtomicBool,
+    /// The bits of the `AgentFilter` of the agents whose health has changed.
+    changed_agent_bits: AtomicU64,
     wake_descriptor: OwnedFd,
 }
 
@@ -66,7 +69,7 @@ impl Mailbox {
             Self {
                 commands,
                 inspection_lock: Arc::default(),
-                has_health_changed: AtomicBool::new(false),
+                changed_agent_bits: AtomicU64::new(0),
                 wake_descriptor,
             },
             receiver,
@@ -112,14 +115,20 @@ impl Mailbox {
         result.await.expect("a shard runs as long as the process").0
     }
 
-    /// Makes every replica of the shard advance. It never blocks.
-    pub fn notify_health_change(&self) {
-        self.has_health_changed.store(true, Ordering::Release);
+    /// Makes the replicas of the shard that watch `agent` advance. It never blocks.
+    pub fn notify_health_change(&self, agent: AgentId) {
+        self.changed_agent_bits.fetch_or(AgentFilter::from(agent).0, Ordering::Release);
         self.wake_shard();
     }
 
-    pub fn take_health_change(&self) -> bool {
-        self.has_health_changed.swap(false, Ordering::Acquire)
+    pub fn has_health_change(&self) -> bool {
+        self.changed_agent_bits.load(Ordering::Relaxed) != 0
+    }
+
+    /// Returns the agents whose health has changed since the previous call, if there is one.
+    pub fn take_health_changes(&self) -> Option<AgentFilter> {
+        let bits = self.changed_agent_bits.swap(0, Ordering::Acquire);
+        (bits != 0).then_some(AgentFilter(bits))
     }
 
     /// Returns a descriptor for edge-triggered epoll, which need not be read.

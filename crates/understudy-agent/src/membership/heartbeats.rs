@@ -52,7 +52,7 @@ pub(super) fn spawn_thread(
     cluster_key: &ClusterKey,
     socket: UdpSocket,
     handle_health_change: impl FnMut(AgentId, PeerHealth) + Send + 'static,
-    handle_overdue_change: impl FnMut() + Send + 'static,
+    handle_overdue_change: impl FnMut(AgentId) + Send + 'static,
 ) -> io::Result<()> {
     request_arrival_times(&socket)?;
     let local_agent = shared.lock_detector().get_local_record().identity.agent;
@@ -77,9 +77,9 @@ impl HeartbeatThread {
     fn run_loop(
         mut self,
         mut handle_health_change: impl FnMut(AgentId, PeerHealth),
-        mut handle_overdue_change: impl FnMut(),
+        mut handle_overdue_change: impl FnMut(AgentId),
     ) {
-        understudy_supervisor::request_short_time_slices();
+        understudy_supervisor::set_short_time_slices(true);
         let mut next_loss_warning_at = HostTime(0);
         while !self.shared.is_stopped.load(Ordering::Relaxed) {
             self.receive_heartbeats();
@@ -88,14 +88,12 @@ impl HeartbeatThread {
                 self.outgoing.push((destination, heartbeat));
             });
             let health_changes = detector.take_health_changes();
-            let has_overdue_change = detector.take_overdue_change();
+            let overdue_changes = detector.take_overdue_changes();
             let deadline = detector.get_next_deadline();
             let has_lossy_link = detector.has_lossy_link();
             drop(detector);
 
-            if has_overdue_change {
-                handle_overdue_change();
-            }
+            overdue_changes.into_iter().for_each(&mut handle_overdue_change);
             self.send_heartbeats();
             if has_lossy_link && deadline >= next_loss_warning_at {
                 next_loss_warning_at = deadline + LOSS_WARNING_INTERVAL;

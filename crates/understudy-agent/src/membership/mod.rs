@@ -55,7 +55,7 @@ pub struct MembershipConfig {
     /// The failure timeout of a quiet pair of hosts.
     pub failure_timeout: Duration,
     /// Runs on the heartbeat thread whenever [`Membership::is_overdue`] changes. It must not block.
-    pub handle_overdue_change: Box<dyn FnMut() + Send>,
+    pub handle_overdue_change: Box<dyn FnMut(AgentId) + Send>,
 }
 
 /// The reason why a host could not join the cluster.

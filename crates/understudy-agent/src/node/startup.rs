@@ -171,7 +171,7 @@ impl Node {
         let listener = LinkListener::new(peer_sockets.link_listener, &tls, identity.agent)?;
         let notified_mailboxes = mailboxes.clone();
         let notify_shards =
-            move || notified_mailboxes.iter().for_each(Mailbox::notify_health_change);
+            move |agent| notified_mailboxes.iter().for_each(|it| it.notify_health_change(agent));
         let membership_config = MembershipConfig {
             record,
             cluster_key: cluster_key.clone(),
@@ -181,8 +181,8 @@ impl Node {
             handle_overdue_change: Box::new(notify_shards.clone()),
         };
         let membership =
-            Membership::join_cluster(membership_config, arbiter.clone(), move |_, _| {
-                notify_shards()
+            Membership::join_cluster(membership_config, arbiter.clone(), move |agent, _| {
+                notify_shards(agent)
             })
             .await?;
         membership.set_fault(FaultSource::Processes, fault);

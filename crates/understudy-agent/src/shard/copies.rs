@@ -103,7 +103,8 @@ impl Shard {
         let slot = self.table.get_slot(index)?;
         // The next slot of the process would not end a deferral.
         slot.take_deferred_outputs(&mut self.output_buffer);
-        let hosted = slot.hosted.take()?;
+        self.table.set_urgency(index, false);
+        let hosted = self.table.get_slot(index)?.hosted.take()?;
         // It fails only if the descriptor was never added.
         let _ = epoll::delete(&self.epoll, hosted.process.steps.get_event_descriptor());
         Some(hosted)

@@ -13,6 +13,7 @@ mod peer_inbox;
 mod peer_outbox;
 mod poll_schedule;
 mod preview_socket;
+mod run_queue;
 mod slot;
 mod step_batches;
 mod table;
@@ -36,7 +37,8 @@ pub(crate) use self::backlogs::BacklogTracker;
 use self::environment::{HostStateCache, Outbox};
 use self::poll_schedule::PollSchedule;
 use self::preview_socket::PreviewSocket;
-use self::slot::{Scheduling, Slot};
+use self::run_queue::Scheduling;
+use self::slot::Slot;
 use self::step_batches::StepBatches;
 use self::table::ReplicaTable;
 use self::tick_groups::TickGroups;
@@ -60,6 +62,9 @@ const MAX_BATCH_COUNT: usize = 16;
 /// Consecutive replicas share one flush of their packets and records while they and their players
 /// number at most this. More would delay the first of them.
 const MAX_FLUSH_WEIGHT: usize = 48;
+
+/// The same for the other replicas of a shard that has one in a takeover. Its inputs are read after each flush.
+const MAX_TAKEOVER_FLUSH_WEIGHT: usize = 12;
 
 /// The delay until a cordon or a backlog of updates is noticed. A change of health is noticed at once.
 const HOST_STATE_LIFETIME: Duration = Duration::from_millis(50);
@@ -105,6 +110,7 @@ struct Shard {
     player_traffic: Traffic,
     peer_traffic: Traffic,
     next_metrics_at: HostTime,
+    has_short_time_slices: bool,
 }
 
 /// Starts the thread of a shard. It runs as long as the process.
@@ -157,6 +163,7 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         player_traffic: Traffic::default(),
         peer_traffic: Traffic::default(),
         next_metrics_at: HostTime(0),
+        has_short_time_slices: false,
     };
     thread.spawn(move || {
         // The default of 50 µs would delay every tick. A failure only loses the optimisation.
@@ -176,6 +183,7 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
 impl Shard {
     fn run_iteration(&mut self, events: &mut Vec<epoll::Event>) -> io::Result<()> {
         let deadline = [
+            self.table.peek_scheduled().map(|_| HostTime(0)),
             self.table.get_next_deadline(),
             self.player_poll.get_deadline(),
             self.step_batches.get_deadline(),
@@ -230,8 +238,13 @@ impl Shard {
             self.receive_player_packets(now)?;
         }
         let received_at = read_host_time();
-        self.advance_replicas();
+        self.advance_replicas(received_at);
         self.player_poll.record_advance(read_host_time() - received_at);
+        // Short slices interrupt the batches of woken processes, so only a takeover gets them.
+        let has_urgent_slot = self.table.has_urgent_slot();
+        if std::mem::replace(&mut self.has_short_time_slices, has_urgent_slot) != has_urgent_slot {
+            understudy_supervisor::set_short_time_slices(has_urgent_slot);
+        }
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();
@@ -254,12 +267,18 @@ impl Shard {
         }
     }
 
-    fn advance_replicas(&mut self) {
+    /// Advances the scheduled slots, from `started_at` on. During a takeover it returns early, since the next input
+    /// of that may have arrived. The other slots then have had as much time as the urgent ones.
+    fn advance_replicas(&mut self, started_at: HostTime) {
+        let mut yield_at = started_at;
         let get_weight = |slot: &Slot| 1 + slot.replica.get_player_count();
         let mut unflushed_weight = 0;
         self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
         while let Some((index, scheduling)) = self.table.take_scheduled() {
             let next_slot = self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
+            let is_urgent = scheduling == Scheduling::Urgent;
+            // Urgent slots share a flush only with each other.
+            let next_slot = next_slot.filter(|slot| !is_urgent || slot.scheduling == scheduling);
             let next_weight = next_slot.map(get_weight);
             let Some(slot) = self.table.get_slot(index) else { continue };
             slot.take_deferred_outputs(&mut self.output_buffer);
@@ -283,21 +302,36 @@ impl Shard {
             }
             slot.update_tick_group(now, &mut self.tick_groups, &self.outbox);
             let is_complete = slot.replica.get_completion().is_some();
+            let is_in_takeover = slot.replica.is_in_takeover(now);
             unflushed_weight += get_weight(slot);
             self.unflushed_indexes.push(index);
             self.table.set_deadline(index, deadline);
             self.table.record_backlog(index);
-            if is_complete
+            self.table.set_urgency(index, is_in_takeover);
+            let is_interleaved = !is_urgent && self.expects_urgent_input();
+            let max_weight =
+                if is_interleaved { MAX_TAKEOVER_FLUSH_WEIGHT } else { MAX_FLUSH_WEIGHT };
+            let is_flush_due = is_complete
                 || !self.actions.is_empty()
-                || next_weight.is_none_or(|weight| unflushed_weight + weight > MAX_FLUSH_WEIGHT)
-            {
+                || next_weight.is_none_or(|weight| unflushed_weight + weight > max_weight);
+            if is_flush_due {
                 self.flush_effects();
                 unflushed_weight = 0;
             }
             self.finish_advance(index);
+            if is_urgent {
+                yield_at = now + (now - started_at);
+            } else if is_interleaved && is_flush_due && now >= yield_at {
+                break;
+            }
         }
         // Answers to datagrams need no replica.
         self.flush_effects();
+    }
+
+    fn expects_urgent_input(&self) -> bool {
+        self.table.has_urgent_slot()
+            || self.host.mailboxes[self.resources.index].has_health_change()
     }
 
     fn flush_effects(&mut self) {
@@ -339,10 +373,10 @@ impl Shard {
     }
 
     fn receive_commands(&mut self) {
-        if self.host.mailboxes[self.resources.index].take_health_change() {
+        if let Some(agents) = self.host.mailboxes[self.resources.index].take_health_changes() {
             self.host_states.clear_states();
             self.resources.preview_socket.request_read();
-            self.table.schedule_all();
+            self.table.schedule_watchers(agents);
         }
         while let Ok(command) = self.resources.commands.try_recv() {
             match command {
@@ -412,7 +446,7 @@ impl Shard {
                     continue;
                 };
                 *is_deferred = (self.table.get_only_slot(match_id)).is_some_and(|slot| {
-                    slot.scheduling != Scheduling::Required
+                    slot.scheduling < Scheduling::Required
                         && slot.deferred_packets.try_push(source, packet)
                 });
                 if !*is_deferred {

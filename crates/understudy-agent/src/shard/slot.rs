@@ -17,12 +17,13 @@ use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel, StepMode};
 use super::copies::{ContentRefusals, TransferTask};
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
+use super::run_queue::Scheduling;
 use super::tick_groups::{GroupMembership, TickGroups};
 use crate::claim_collector::ExpectedClaim;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::gateways::GatewaySearch;
 use crate::host::Host;
-use crate::mailbox::{DepartureWaiter, SlotView, StartReply};
+use crate::mailbox::{AgentFilter, DepartureWaiter, SlotView, StartReply};
 use crate::match_files::MatchFiles;
 use crate::membership::WatchGuard;
 use crate::results::SavedRecord;
@@ -50,16 +51,6 @@ pub(super) enum BatchRole {
     Waiting,
 }
 
-/// Whether a slot is in the queue of those that advance.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Scheduling {
-    #[default]
-    None,
-    /// It has only received log traffic, which may need no advance.
-    Tentative,
-    Required,
-}
-
 pub(super) struct Slot {
     pub replica: Box<Replica>,
     /// Absent while the replica has no process.
@@ -83,6 +74,8 @@ pub(super) struct Slot {
     pub(super) export: Option<AbortOnDropHandle<()>>,
     pub(super) status_publisher: Option<StatusPublisher>,
     pub(super) scheduling: Scheduling,
+    /// Whether the replica was in a takeover after its latest advance.
+    pub(super) is_urgent: bool,
     /// The interval under which the poll schedule counts this slot.
     pub(super) poll_interval: Duration,
     /// Whether the process may finish a step without a notification.
@@ -122,6 +115,7 @@ impl Slot {
             export: None,
             status_publisher: None,
             scheduling: Scheduling::None,
+            is_urgent: false,
             poll_interval: MAX_INPUT_POLL_INTERVAL,
             is_output_deferred: false,
             deferred_packets: DeferredPackets::default(),
@@ -365,6 +359,10 @@ impl Slot {
             || self.replica.is_spare_backlogged(now)
             || (self.replica.get_epoch() > Epoch(0)
                 && now - *self.protected_at.get_or_insert(now) >= START_COPY_TIMEOUT)
+    }
+
+    pub(super) fn may_watch(&self, agents: AgentFilter) -> bool {
+        self.watched_hosts.iter().any(|(agent, _)| agents.may_contain(*agent))
     }
 
     fn update_watched_hosts(&mut self, host: &Host) {

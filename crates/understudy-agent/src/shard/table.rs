@@ -1,19 +1,19 @@
 //! The replicas of a shard, with their timers and the queue of those that must advance.
 
-use std::collections::VecDeque;
-
 use foldhash::HashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 use understudy_protocol::backlog::BacklogLimits;
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::player::Route;
-use understudy_protocol::replication::Message;
+use understudy_protocol::replication::{Body, Message};
 use understudy_protocol::time::HostTime;
 
 use super::deadlines::Deadlines;
 use super::former_routes::FormerRoutes;
-use super::slot::{Scheduling, Slot};
+use super::run_queue::{RunQueue, Scheduling};
+use super::slot::Slot;
+use crate::mailbox::AgentFilter;
 
 /// Every collection of slots is bounded by the replica capacity of the host.
 #[derive(Default)]
@@ -29,29 +29,27 @@ pub(super) struct ReplicaTable {
     backlog_bytes: Vec<Option<u64>>,
     /// The member limit and the backlog limits that all replicas have, once the shard has set them.
     limits: Option<(usize, Option<BacklogLimits>)>,
-    scheduled_indexes: VecDeque<usize>,
+    run_queue: RunQueue,
+    /// The number of slots for which `is_urgent` is true.
+    urgent_count: usize,
     former_routes: FormerRoutes,
 }
 
-fn schedule_slot<'a>(
-    slot: &'a mut Slot,
-    index: usize,
-    scheduled_indexes: &mut VecDeque<usize>,
-) -> &'a mut Slot {
-    schedule_slot_as(Scheduling::Required, slot, index, scheduled_indexes)
+fn schedule_slot<'a>(slot: &'a mut Slot, index: usize, run_queue: &mut RunQueue) -> &'a mut Slot {
+    schedule_slot_as(Scheduling::Required, slot, index, run_queue)
 }
 
 fn schedule_slot_as<'a>(
     scheduling: Scheduling,
     slot: &'a mut Slot,
     index: usize,
-    scheduled_indexes: &mut VecDeque<usize>,
+    run_queue: &mut RunQueue,
 ) -> &'a mut Slot {
     if slot.scheduling == Scheduling::None {
-        scheduled_indexes.push_back(index);
         slot.prefetch_replica();
     }
-    slot.scheduling = slot.scheduling.max(scheduling);
+    let scheduling = if slot.is_urgent { Scheduling::Urgent } else { scheduling };
+    run_queue.raise_scheduling(index, &mut slot.scheduling, scheduling);
     slot
 }
 
@@ -75,6 +73,7 @@ impl ReplicaTable {
     pub fn remove_slot(&mut self, index: usize) -> Slot {
         self.set_deadline(index, None);
         self.backlog_bytes[index] = None;
+        self.set_urgency(index, false);
         let slot = self.slots.remove(index);
         let match_id = slot.replica.get_descriptor().id;
         self.indexes_by_replica.remove(&slot.replica.get_id());
@@ -107,7 +106,7 @@ impl ReplicaTable {
 
     /// Returns the slot at `index`, which will advance.
     pub fn schedule_index(&mut self, index: usize) -> Option<&mut Slot> {
-        Some(schedule_slot(self.slots.get_mut(index)?, index, &mut self.scheduled_indexes))
+        Some(schedule_slot(self.slots.get_mut(index)?, index, &mut self.run_queue))
     }
 
     /// Returns the index and the slot of `replica`, which will advance.
@@ -119,12 +118,13 @@ impl ReplicaTable {
     /// Returns the index and the slot of the receiver of `message`, which will advance if it needs to.
     pub fn schedule_receiver(&mut self, message: &Message<'_>) -> Option<(usize, &mut Slot)> {
         let index = *self.indexes_by_replica.get(&message.receiver)?;
-        let scheduling = match message.body.is_log_traffic() {
-            true => Scheduling::Tentative,
-            false => Scheduling::Required,
+        let scheduling = match message.body {
+            Body::Seal | Body::HandOver(_) => Scheduling::Urgent,
+            _ if message.body.is_log_traffic() => Scheduling::Tentative,
+            _ => Scheduling::Required,
         };
         let slot = self.slots.get_mut(index)?;
-        Some((index, schedule_slot_as(scheduling, slot, index, &mut self.scheduled_indexes)))
+        Some((index, schedule_slot_as(scheduling, slot, index, &mut self.run_queue)))
     }
 
     /// Starts to load the replica at `index`.
@@ -143,20 +143,41 @@ impl ReplicaTable {
         let indexes = self.indexes_by_match.get(&match_id).map_or(&[][..], SmallVec::as_slice);
         for index in indexes {
             visit(
-                schedule_slot(&mut self.slots[*index], *index, &mut self.scheduled_indexes),
+                schedule_slot(&mut self.slots[*index], *index, &mut self.run_queue),
                 indexes.last() == Some(index),
             );
         }
     }
 
-    /// Schedules the backups first, so that those of one failed host probe and claim together.
-    pub fn schedule_all(&mut self) {
-        for (index, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.replica.is_backup()) {
-            schedule_slot(slot, index, &mut self.scheduled_indexes);
+    /// Schedules the slots that watch one of `agents`. The followers of a primary there are urgent, and the backups
+    /// go first, so that those of one failed host probe and claim together.
+    pub fn schedule_watchers(&mut self, agents: AgentFilter) {
+        let watchers = self.slots.iter().filter(|(_, slot)| slot.may_watch(agents));
+        let mut indexes: Vec<_> = watchers.map(|(index, _)| index).collect();
+        indexes.sort_by_key(|index| !self.slots[*index].replica.is_backup());
+        for index in indexes {
+            let slot = &mut self.slots[index];
+            let primary = slot.replica.get_configuration().get_primary();
+            let scheduling = match agents.may_contain(primary.host.agent) {
+                true => Scheduling::Urgent,
+                false => Scheduling::Required,
+            };
+            schedule_slot_as(scheduling, slot, index, &mut self.run_queue);
         }
-        for (index, slot) in &mut self.slots {
-            schedule_slot(slot, index, &mut self.scheduled_indexes);
+    }
+
+    /// Sets whether the slot at `index` and its process precede the others from now on.
+    pub fn set_urgency(&mut self, index: usize, is_urgent: bool) {
+        let slot = &mut self.slots[index];
+        if std::mem::replace(&mut slot.is_urgent, is_urgent) != is_urgent {
+            self.urgent_count =
+                if is_urgent { self.urgent_count + 1 } else { self.urgent_count - 1 };
+            slot.hosted.iter().for_each(|hosted| hosted.process.steps.set_urgency(is_urgent));
         }
+    }
+
+    pub fn has_urgent_slot(&self) -> bool {
+        self.urgent_count > 0
     }
 
     /// Schedules the slots whose deadline has passed. Returns whether there was one.
@@ -164,18 +185,18 @@ impl ReplicaTable {
         self.deadlines.list_due(now, &mut self.due_slots);
         let has_due_slot = !self.due_slots.is_empty();
         for (_, index) in self.due_slots.drain(..) {
-            schedule_slot(&mut self.slots[index], index, &mut self.scheduled_indexes);
+            schedule_slot(&mut self.slots[index], index, &mut self.run_queue);
         }
         has_due_slot
     }
 
     /// Returns the slot that [`Self::take_scheduled`] returns next.
     pub fn peek_scheduled(&self) -> Option<&Slot> {
-        Some(&self.slots[*self.scheduled_indexes.front()?])
+        Some(&self.slots[self.run_queue.peek_index()?])
     }
 
     pub fn take_scheduled(&mut self) -> Option<(usize, Scheduling)> {
-        let index = self.scheduled_indexes.pop_front()?;
+        let index = self.run_queue.pop_index()?;
         Some((index, std::mem::take(&mut self.slots[index].scheduling)))
     }
 

@@ -100,7 +100,7 @@ impl Cluster {
             heartbeat_socket: sockets.heartbeat_socket,
             link_pool: link_pool.clone(),
             failure_timeout,
-            handle_overdue_change: Box::new(|| {}),
+            handle_overdue_change: Box::new(|_| {}),
         };
         let (sender, health_changes) = unbounded_channel();
         let membership =

@@ -101,7 +101,8 @@ pub struct Detector {
     replacement_notices: BTreeMap<AgentId, (SocketAddr, AgentId)>,
     /// The latest verdict per agent that the driver has not taken.
     health_changes: BTreeMap<AgentId, PeerHealth>,
-    has_overdue_change: bool,
+    /// The agents that have become overdue or have ceased to be, and that the driver has not taken.
+    overdue_changes: BTreeSet<AgentId>,
 }
 
 impl Detector {
@@ -130,7 +131,7 @@ impl Detector {
             next_deadline: now,
             replacement_notices: BTreeMap::new(),
             health_changes: BTreeMap::new(),
-            has_overdue_change: false,
+            overdue_changes: BTreeSet::new(),
         }
     }
 
@@ -375,9 +376,9 @@ impl Detector {
         std::mem::take(&mut self.health_changes)
     }
 
-    /// Returns whether [`Self::is_overdue`] has changed for any agent since the previous call.
-    pub fn take_overdue_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_overdue_change)
+    /// Returns the agents for which [`Self::is_overdue`] has changed since the previous call.
+    pub fn take_overdue_changes(&mut self) -> BTreeSet<AgentId> {
+        std::mem::take(&mut self.overdue_changes)
     }
 
     /// Returns the registrations that other hosts have sent since the previous call.
@@ -443,8 +444,9 @@ impl Detector {
         self.overdue_policy.observed_since = self.local_health.get_observation_start();
         self.overdue_policy.survey_peers(active_now, self.base_timeout, self.peers.values());
         for (&agent, peer) in &mut self.peers {
-            self.has_overdue_change |=
-                peer.update_overdue(active_now, self.base_timeout, self.overdue_policy);
+            if peer.update_overdue(active_now, self.base_timeout, self.overdue_policy) {
+                self.overdue_changes.insert(agent);
+            }
             if let Some(health) = peer.update_health(active_now, self.base_timeout, extension) {
                 self.health_changes.insert(agent, health);
             }

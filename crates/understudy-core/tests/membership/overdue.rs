@@ -37,9 +37,9 @@ fn dead_host_is_overdue_38_ms_before_it_fails_and_after_12_ms_at_the_earliest() 
             network.kill_host(0);
             let delay = find_overdue_delay(&mut network, 1_000).unwrap();
             assert!(expected.contains(&delay), "timeout {timeout}, seed {seed}: {delay} ms");
-            assert!(network.detectors[1].take_overdue_change());
+            assert_eq!(network.detectors[1].take_overdue_changes().len(), 1);
             network.run_for(1_000);
-            assert!(!network.detectors[1].take_overdue_change());
+            assert!(network.detectors[1].take_overdue_changes().is_empty());
             assert!(!network.detectors[4].is_overdue(AgentId(0)));
         }
     }
