@@ -63,9 +63,6 @@ const MAX_BATCH_COUNT: usize = 16;
 /// number at most this. More would delay the first of them.
 const MAX_FLUSH_WEIGHT: usize = 48;
 
-/// The same for the other replicas of a shard that has one in a takeover. Its inputs are read after each flush.
-const MAX_TAKEOVER_FLUSH_WEIGHT: usize = 12;
-
 /// The delay until a cordon or a backlog of updates is noticed. A change of health is noticed at once.
 const HOST_STATE_LIFETIME: Duration = Duration::from_millis(50);
 
@@ -308,12 +305,9 @@ impl Shard {
             self.table.set_deadline(index, deadline);
             self.table.record_backlog(index);
             self.table.set_urgency(index, is_in_takeover);
-            let is_interleaved = !is_urgent && self.expects_urgent_input();
-            let max_weight =
-                if is_interleaved { MAX_TAKEOVER_FLUSH_WEIGHT } else { MAX_FLUSH_WEIGHT };
             let is_flush_due = is_complete
                 || !self.actions.is_empty()
-                || next_weight.is_none_or(|weight| unflushed_weight + weight > max_weight);
+                || next_weight.is_none_or(|weight| unflushed_weight + weight > MAX_FLUSH_WEIGHT);
             if is_flush_due {
                 self.flush_effects();
                 unflushed_weight = 0;
@@ -321,7 +315,7 @@ impl Shard {
             self.finish_advance(index);
             if is_urgent {
                 yield_at = now + (now - started_at);
-            } else if is_interleaved && is_flush_due && now >= yield_at {
+            } else if is_flush_due && now >= yield_at && self.expects_urgent_input() {
                 break;
             }
         }
