@@ -1,10 +1,9 @@
-"""Reproduces the open bugs of copies and migrations: known_bugs.py BO14|BQ3|BQ4 [--control]."""
+"""Reproduces the open bugs of copies and migrations: known_bugs.py BO14|BQ4 [--control]."""
 
 import concurrent.futures
 import json
 import pathlib
 import random
-import subprocess
 import sys
 import time
 
@@ -24,14 +23,6 @@ def connect_player(fleet, name):
     return player
 
 
-def limit_links_to_1_gbit(fleet):
-    for host in fleet.hosts:
-        subprocess.run(
-            f"tc -n {host} qdisc add dev eth0 root tbf rate 1gbit burst 1m latency 10ms".split(),
-            check=True,
-        )
-
-
 def run_bo14(directory):
     """A migration leaves its source while a host is free. Trigger: --to names the third member. With --control it names a free host."""
     fleet = start_fleet(directory, 6, "--failure-timeout", "1s")
@@ -45,28 +36,6 @@ def run_bo14(directory):
         source in final_members,
         f"members {members}, and after --from {source} --to {target}: {final_members}",
     )
-
-
-def run_bq3(directory):
-    """A drift costs only a copy of the pages that differ. Trigger: two members of 512 MiB drift every 7 s on links of 1 Gbit/s.
-    --control has three members."""
-    fleet = start_fleet(directory, 3)
-    fleet.start_match(
-        "duel",
-        "--copies",
-        3 if IS_CONTROL else 2,
-        "--env",
-        "DRIFT_TICKS=210",
-        memory_mib=512,
-        step_microseconds=DRIFT_STEP_MICROSECONDS,
-    )
-    player = connect_player(fleet, "duel")
-    limit_links_to_1_gbit(fleet)
-    player.gaps.clear()
-    time.sleep(30)
-    drift_count, freeze_s = fleet.get_match("duel")["drift_count"], player.get_freeze_s()
-    assert drift_count, "the match did not drift within 30 s"
-    return freeze_s > 3, f"longest freeze {freeze_s:.1f} s in {drift_count} drifts"
 
 
 def migrate_repeatedly(fleet, name, deadline):

@@ -20,7 +20,7 @@ The primary asks for an overwrite only if players still wait: 1 s after the firs
 | Only evict and wait | It covers a stall. After a preemption, every host at its capacity would still overwrite |
 | Evict before exceeding the capacity | A pause of 0.3 s would cost other matches a member, while memory is unused |
 
-**Cost.** A host at its capacity now receives all pages instead of the changed ones, like any other (BQ3). If its memory is really in use and no other host has room, a hung follower freezes the match for 15 s, and a drift for 1 s more.
+**Cost.** A host at its capacity now [fills a second process](BQ3-whole-copy-after-each-drift.md), like any other. If its memory is really in use and no other host has room, a hung follower freezes the match for 15 s, and a drift for 1 s more.
 
 **What remains.** In that last case the primary can still die during the overwrite. The follower has then drifted, been preempted, or hung for 15 s, and counts as a failure under P6.
 

@@ -18,7 +18,7 @@ If it must repair the last, the request has `keeps_process`: a second process lo
 | Buffer the changed pages, and overwrite once all have arrived | The manifest comes from a process that has already stopped running the log. A takeover during the load would still find no process |
 
 **Cost.** A repair of the only follower sends all pages instead of the changed ones, unless it follows another within 5 s. Players wait for that, and its host holds the match twice meanwhile.
-With two members, 512 MiB and 1 Gbit/s, a drift froze the match for 4.5 s instead of 0.2 to 0.4 s (BQ3). With three members it stayed at 0.2 to 0.3 s. Filling the second process from the first, on its host, would remove most of that, and has not been built.
+With two members, 512 MiB and 1 Gbit/s, a drift froze the match for 4.5 s instead of 0.2 to 0.4 s (BQ3). With three members it stayed at 0.2 to 0.3 s. Filling the second process from the first, on its host, [removed most of that](BQ3-whole-copy-after-each-drift.md).
 
 **What remains.** A host without the memory for a second process still overwrote the first: [BQ2](BQ2-overwrite-on-a-full-host.md).
 A process that is ahead of the log is not kept either; the next record discards it in any case.

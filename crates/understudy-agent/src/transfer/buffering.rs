@@ -5,7 +5,9 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use understudy_core::replica::TransferProgress;
 use understudy_protocol::program::compute_max_input_memory_bytes;
-use understudy_supervisor::{BufferedSnapshot, PageBuffer, SnapshotError, count_manifest_bytes};
+use understudy_supervisor::{
+    BufferedSnapshot, PageBuffer, SnapshotError, SnapshotPort, count_manifest_bytes,
+};
 
 use super::source::Source;
 use crate::disk::run_blocking;
@@ -16,8 +18,8 @@ const RUNTIME_BYTES: u64 = 2 << 20;
 
 /// Returns whether the target with `manifest` lacks a quarter of the memory of `source`. A staging pass
 /// then keeps those pages out of the buffer. Otherwise it would only send the changed pages twice.
-pub(super) fn needs_staging_pass(source: &Source, manifest: &[u8]) -> anyhow::Result<bool> {
-    let size_bytes = source.snapshots.read_private_bytes().saturating_sub(RUNTIME_BYTES);
+pub(super) fn needs_staging_pass(source: &SnapshotPort, manifest: &[u8]) -> anyhow::Result<bool> {
+    let size_bytes = source.read_private_bytes().saturating_sub(RUNTIME_BYTES);
     Ok(count_manifest_bytes(manifest)? < size_bytes / 4 * 3)
 }
 

@@ -6,6 +6,7 @@ mod buffering;
 mod content;
 mod idle_threads;
 mod images;
+mod local_fill;
 mod messages;
 mod pacer;
 mod peers;

@@ -17,6 +17,7 @@ use super::artifacts::{MAX_URGENT_BYTES, find_artifact_lengths};
 use super::content::{accept_contents, answer_query, send_content, send_index_delta};
 use super::idle_threads::{is_small_copy, run_at_idle_priority};
 use super::images::serve_image;
+use super::local_fill::{begin_local_pass, copy_local_pages};
 use super::messages::{
     FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource, get_traffic_class,
     run_with_keepalives,
@@ -292,7 +293,7 @@ impl Receiver {
                     host.results.store.append_bytes(match_id, stream, offset, &bytes);
                 }
                 Item::QueryManifest => {
-                    let call = spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::begin_load);
+                    let call = begin_load(host, self.transfer, &spare);
                     let manifest = run_with_keepalives(&mut self.link, call).await?;
                     if kind == TransferKind::SecondSpare {
                         spare.update_oom_score();
@@ -397,6 +398,19 @@ impl Receiver {
         }
         Ok(())
     }
+}
+
+/// Returns the manifest of `spare`, once that has the pages which this host can supply itself.
+async fn begin_load(
+    host: &Host,
+    transfer: IncomingTransfer,
+    spare: &SpareWriter,
+) -> anyhow::Result<Vec<u8>> {
+    let query_manifest = || spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::begin_load);
+    let manifest = query_manifest().await?;
+    let Some(pass) = begin_local_pass(host, transfer, &manifest).await else { return Ok(manifest) };
+    copy_local_pages(pass, |chunk| load_chunk(spare, chunk)).await?;
+    query_manifest().await
 }
 
 async fn load_chunk(spare: &SpareWriter, chunk: ChunkBuffer) -> anyhow::Result<()> {

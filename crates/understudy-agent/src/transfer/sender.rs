@@ -175,7 +175,9 @@ impl Transfer {
             matches!(self.kind, TransferKind::Background | TransferKind::SecondSpare);
         let is_small = is_small_copy(self.kind, self.repair_chunk.match_bytes);
         if self.kind == TransferKind::Staging
-            || (is_background && !is_small && needs_staging_pass(&self.source, &manifest)?)
+            || (is_background
+                && !is_small
+                && needs_staging_pass(&self.source.snapshots, &manifest)?)
         {
             let is_new_match = request.transfer.is_for_new_match;
             let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };

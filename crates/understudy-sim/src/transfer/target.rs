@@ -1,14 +1,15 @@
 //! The phases of a transfer on its target: gets a process, loads the pages, and creates the replica.
 
 use understudy_core::replica::{
-    Replica, SnapshotState, TransferKind, TransferProgress, check_replicas,
+    Replica, ReplicaEvent, SnapshotState, TRANSFER_PROGRESS_INTERVAL, TransferKind,
+    TransferProgress, check_replicas,
 };
 use understudy_core::transfer::{IncomingTransfer, Refusal};
 
 use super::{Phase, PooledProcess, Snapshot, Transfer};
 use crate::checker::Property;
 use crate::scenario::{Defect, SpareDamage, Stage};
-use crate::time::{MILLISECOND, Time};
+use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::World;
 
 /// The time for which a transfer waits until an earlier replica has left its target.
@@ -16,6 +17,7 @@ const RETIREMENT_TIMEOUT: Time = 400 * MILLISECOND;
 const RETIREMENT_POLL_INTERVAL: Time = 20 * MILLISECOND;
 
 const PROCESS_START_TIME: Time = 5 * MILLISECOND;
+const LOCAL_BYTES_PER_SECOND: u64 = 1 << 30;
 const STOPPED_PROCESS_DETECTION_TIME: Time = 80 * MILLISECOND;
 
 impl World {
@@ -50,17 +52,29 @@ impl World {
             && request.kind == TransferKind::SecondSpare)
             || (self.hosts[host].refuses_second_processes && request.keeps_process);
         let result = if lacks_capacity { Err(Refusal::NoCapacity) } else { result };
+        // The second process of a replica gets the pages of the first, unless that hangs.
+        let kept_slot = request.replaced.filter(|_| request.keeps_process && result.is_ok());
+        let kept_slot = kept_slot.map(|id| &self.slots[self.slots_by_replica[&id]]);
+        let has_local_pages = kept_slot.is_some_and(|it| it.has_process() && !it.is_stopped(now));
+        let copied_bytes = if has_local_pages { memory_bytes } else { 0 };
         let agent = self.get_agent_mut(host);
         let (host_time, is_new) =
             (agent.clock.get_host_time(now), !agent.pool.has_process(request.match_id));
         if result.is_ok() && is_new {
-            let process = PooledProcess { memory_bytes, copied_bytes: 0, damage: None };
+            let process = PooledProcess { memory_bytes, copied_bytes, damage: None };
             agent.pool.insert_process(host_time, request.match_id, request.epoch, process);
         }
         agent.is_load_stale = true;
         match result.and_then(|()| agent.pool.acquire_process(host_time, &request).map(drop)) {
             Ok(()) => {
-                let delay = if is_new { PROCESS_START_TIME } else { 0 };
+                let fill_time = copied_bytes * SECOND / LOCAL_BYTES_PER_SECOND;
+                let delay = if is_new { PROCESS_START_TIME + fill_time } else { 0 };
+                // The keepalives of the target show progress meanwhile.
+                let interval = TRANSFER_PROGRESS_INTERVAL.as_nanos() as Time;
+                for time in (now + interval..now + delay).step_by(interval as usize) {
+                    let event = ReplicaEvent::Transfer(request.id, TransferProgress::Advanced);
+                    self.schedule_event(time, transfer.slot, event);
+                }
                 self.schedule_phase(transfer, Phase::BuildManifest, delay);
             }
             Err(refusal) => {

@@ -247,3 +247,11 @@ fn crash_of_the_primary_during_any_repair_of_a_drifting_match_loses_nothing() {
         assert_each(&outcomes, |it| !it.is_lost);
     }
 }
+
+#[test]
+fn repair_of_the_only_follower_sends_only_the_changed_pages() {
+    let faults = [plan_fault(5_000, Backup, Fault::Drift, 0)];
+    let outcomes =
+        run_choices(&[Copies::Two], 3, &faults, |it| it.matches[0].memory_bytes = 128 << 20);
+    assert_freeze(&outcomes, 500);
+}

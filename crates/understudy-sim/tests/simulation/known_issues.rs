@@ -96,16 +96,6 @@ fn match_survives_the_crash_of_a_drifted_primary_together_with_its_verifier() {
     assert_eq!(count_losses_after_drift(Copies::Four), [0; 3], "LR2: the match is lost");
 }
 
-/// The second process of the follower gets all pages, which takes 1.3 s.
-#[test]
-#[should_panic(expected = "BQ3: the freeze exceeds")]
-fn repair_of_the_only_follower_sends_only_the_changed_pages() {
-    let faults = [plan_fault(5_000, Backup, Fault::Drift, 0)];
-    let outcomes =
-        run_choices(&[Copies::Two], 3, &faults, |it| it.matches[0].memory_bytes = 128 << 20);
-    assert_freeze_of_issue("BQ3", &outcomes, 500);
-}
-
 #[test]
 #[should_panic(expected = "NC1: the damaged copy wins")]
 fn damaged_primary_of_two_members_is_replaced() {

@@ -9,8 +9,9 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::Value;
 use understudy_guests::build::compile_source;
-use understudy_testing::wait_until;
+use understudy_testing::{expect_success, wait_until};
 
+use crate::api::create_curl_command;
 use crate::support::{TIMEOUT, TestCluster};
 
 /// Longer than the timeout of a repeated vote.
@@ -54,4 +55,22 @@ fn a_paused_spare_outvotes_a_damaged_primary_when_it_returns() {
     let length = read_console().len();
     wait_until(|| read_console().len() > length, TIMEOUT);
     assert!(!read_console().contains("damaged"));
+}
+
+#[test]
+fn the_repair_of_the_only_follower_sends_only_the_pages_that_differ() {
+    const HEAP_BYTES: u64 = 16 << 20;
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
+    let (address, _) = start_flag_match(&cluster, &format!("--env HEAP_BYTES={HEAP_BYTES}"));
+    let read_sent_bytes = || {
+        let metrics = expect_success(&mut create_curl_command(&cluster, "GET /metrics", ""));
+        let prefix = r#"understudy_sent_bytes_total{class="seeding"} "#;
+        metrics.lines().find_map(|line| line.strip_prefix(prefix)?.parse::<u64>().ok()).unwrap()
+    };
+    let read_process_id = || cluster.list_items("host replicas host-2")[0]["process_id"].take();
+    let (initial_bytes, process_id) = (read_sent_bytes(), read_process_id());
+    damage_memory(address, &process_id);
+    wait_until(|| read_process_id() != process_id, TIMEOUT);
+    let sent_bytes = read_sent_bytes() - initial_bytes;
+    assert!((1..HEAP_BYTES / 2).contains(&sent_bytes), "the repair has sent {sent_bytes} bytes");
 }

@@ -11,7 +11,7 @@ use understudy_testing::{enter_network_namespace, expect_success, wait_until, wa
 
 use crate::api::load_admin_config;
 use crate::results::kill_hosts;
-use crate::support::{EXECUTABLE, TIMEOUT, TestCluster};
+use crate::support::{EXECUTABLE, TIMEOUT, TestCluster, is_process_alive};
 
 const MEMBERS: &str = "--primary-host host-1 --backup-host host-2 --copies 3";
 
@@ -213,4 +213,21 @@ async fn a_takeover_needs_no_capacity_beside_the_candidate_of_the_dead_primary()
     kill_process(cluster.read_pid("arbiter"), Signal::CONT).unwrap();
     cluster.signal_host("host-2", Signal::CONT);
     cluster.wait_until_moved("one", "host-1");
+}
+
+#[test]
+fn a_stalled_backup_on_a_full_host_keeps_its_process_during_its_copy() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start_cluster("--hosts 2 --memory-capacity 100MiB");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2 --memory 100MiB");
+    let primary_host = cluster.get_match("one")["members"][0].clone();
+    let backup_host = if primary_host == "host-1" { "host-2" } else { "host-1" };
+    // The request for the copy arrives, and its pages do not.
+    block_peer_packets(&cluster, &[backup_host], "meta length > 20000 tcp");
+    let stopped_pid = cluster.signal_process(backup_host, Signal::STOP);
+    let count_processes = || cluster.list_items(&format!("host replicas {backup_host}")).len();
+    wait_until(|| !is_process_alive(stopped_pid) || count_processes() == 2, TIMEOUT);
+    assert!(is_process_alive(stopped_pid), "the copy has destroyed the process of the backup");
 }
