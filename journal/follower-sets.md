@@ -14,7 +14,7 @@ The floor is set by bytes: the 5.7 messages of a tick have 930, which is 0.8 ful
 | [Copysets](zones-and-copysets.md#copysets) for the whole cell | Rejected earlier: the busiest survivor gets 3.7 times the takeovers |
 | Fill one open set of three hosts with 12 matches, then draw the next | Not built. Sets would overlap at random, so one partner could follow 36 matches and another none |
 | The set is a function of the match id | Not built. The first backup would have only two hosts to choose from, so loads would follow chance |
-| One phase for all matches of a shard | Not built. It gives about 1.3 datagrams a tick, but the last of 75 matches waits 5 ms |
+| One phase for all matches of a shard | The last of 75 matches waits 5 ms, so it is used [only where round trips are long](tick-phases-on-slow-networks.md) |
 | **Each host divides its partners into sets of three, and gives each shard some sets** | Chosen |
 
 Each partner is in about one set of a primary's host. It therefore follows as many of that host's matches as before, and those are now the same matches on three hosts.

@@ -60,7 +60,7 @@ const MAX_EVENT_COUNT: usize = 256;
 const MAX_BATCH_COUNT: usize = 16;
 
 /// Consecutive replicas share one flush of their packets and records while they and their players
-/// number at most this. More would delay the first of them.
+/// number at most this. More would delay the first of them. It grows with the size of a tick phase.
 const MAX_FLUSH_WEIGHT: usize = 48;
 
 /// The delay until a cordon or a backlog of updates is noticed. A change of health is noticed at once.
@@ -269,6 +269,7 @@ impl Shard {
     fn advance_replicas(&mut self, started_at: HostTime) {
         let mut yield_at = started_at;
         let get_weight = |slot: &Slot| 1 + slot.replica.get_player_count();
+        let max_weight = (MAX_FLUSH_WEIGHT as f32 * self.tick_groups.get_phase_scale()) as usize;
         let mut unflushed_weight = 0;
         self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
         while let Some((index, scheduling)) = self.table.take_scheduled() {
@@ -307,7 +308,7 @@ impl Shard {
             self.table.set_urgency(index, is_in_takeover);
             let is_flush_due = is_complete
                 || !self.actions.is_empty()
-                || next_weight.is_none_or(|weight| unflushed_weight + weight > MAX_FLUSH_WEIGHT);
+                || next_weight.is_none_or(|weight| unflushed_weight + weight > max_weight);
             if is_flush_due {
                 self.flush_effects();
                 unflushed_weight = 0;

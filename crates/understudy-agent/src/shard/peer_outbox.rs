@@ -15,7 +15,7 @@ use understudy_protocol::sink::{PacketSink, UdpPath};
 const MAX_AGENT_COUNT: usize = 4_096;
 
 /// The bound on unsent datagrams. On overflow all are sent.
-const MAX_OPEN_DATAGRAM_COUNT: usize = 32;
+const MAX_OPEN_DATAGRAM_COUNT: usize = 64;
 
 /// Returns the datagram channel of a shard, which tells receivers the shard count of its agent.
 pub(super) fn encode_channel(shard_index: usize, shard_count: usize) -> u16 {
@@ -239,9 +239,9 @@ mod tests {
 
     #[test]
     fn keeps_the_order_and_the_size_limit_beyond_the_queue_bound() {
-        let messages: Vec<_> = (0..100).map(|index| (1, 2 * index)).collect();
+        let messages: Vec<_> = (0..200).map(|index| (1, 2 * index)).collect();
         let datagrams = pack_messages(&messages, 500);
-        assert_eq!(datagrams.len(), 51);
-        assert!(datagrams.concat().into_iter().eq((0..100).map(|index| 2 * index)));
+        assert_eq!(datagrams.len(), 101);
+        assert!(datagrams.concat().into_iter().eq((0..200).map(|index| 2 * index)));
     }
 }

@@ -324,6 +324,11 @@ impl Slot {
         };
         let request = create_request();
         self.replica.set_tick_phase(groups.update_membership(&mut self.tick_group, request));
+        if self.tick_group.as_ref().is_some_and(GroupMembership::is_shared)
+            && let Some(round_trip) = self.replica.get_node().get_backup_round_trip()
+        {
+            groups.record_round_trip(round_trip);
+        }
     }
 
     /// Carries out the `actions` of an advance, and follows the new state of the replica.

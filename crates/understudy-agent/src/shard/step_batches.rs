@@ -43,6 +43,8 @@ impl QueueingDelay {
 
 struct StepBatch {
     indexes: SmallVec<[usize; 16]>,
+    /// The members that had a step at the latest check.
+    running_indexes: SmallVec<[usize; 16]>,
     started_at: HostTime,
     has_notification: bool,
 }
@@ -81,6 +83,7 @@ impl StepBatches {
         }
         self.batches.push(StepBatch {
             indexes: indexes.into(),
+            running_indexes: indexes.into(),
             started_at: now,
             has_notification: false,
         });
@@ -105,13 +108,14 @@ impl StepBatches {
             if !std::mem::take(&mut batch.has_notification) && !is_overdue {
                 return true;
             }
-            batch.indexes.iter().for_each(|&index| table.prefetch_slot(index));
-            let mut running_count = 0;
-            for &index in &batch.indexes {
-                let Some(slot) = table.get_slot(index) else { continue };
-                slot.take_deferred_outputs(buffer);
-                running_count += usize::from(slot.has_step());
-            }
+            batch.running_indexes.iter().for_each(|&index| table.prefetch_slot(index));
+            batch.running_indexes.retain(|index| {
+                table.get_slot(*index).is_some_and(|slot| {
+                    slot.take_deferred_outputs(buffer);
+                    slot.has_step()
+                })
+            });
+            let running_count = batch.running_indexes.len();
             if running_count == 0 || is_overdue {
                 delay.record_batch(running_count, batch.indexes.len());
             }

@@ -1,5 +1,7 @@
 //! The replicas of a shard, with their timers and the queue of those that must advance.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -13,7 +15,11 @@ use super::deadlines::Deadlines;
 use super::former_routes::FormerRoutes;
 use super::run_queue::{RunQueue, Scheduling};
 use super::slot::Slot;
+use super::tick_groups::GroupMembership;
 use crate::mailbox::AgentFilter;
+
+/// Slots that are due within one such interval advance in the order of their tick groups.
+const DEADLINE_RESOLUTION: Duration = Duration::from_micros(250);
 
 /// Every collection of slots is bounded by the replica capacity of the host.
 #[derive(Default)]
@@ -184,6 +190,14 @@ impl ReplicaTable {
     pub fn schedule_due(&mut self, now: HostTime) -> bool {
         self.deadlines.list_due(now, &mut self.due_slots);
         let has_due_slot = !self.due_slots.is_empty();
+        // The deadlines of one phase differ only by noise, and a flush between two members of a group splits its datagrams.
+        self.due_slots.sort_by_key(|&(deadline, index)| {
+            let group = self.slots[index].tick_group.as_ref();
+            (
+                deadline.get_next_multiple(DEADLINE_RESOLUTION),
+                group.map(GroupMembership::get_group_index),
+            )
+        });
         for (_, index) in self.due_slots.drain(..) {
             schedule_slot(&mut self.slots[index], index, &mut self.run_queue);
         }

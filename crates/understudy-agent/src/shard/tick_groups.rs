@@ -8,12 +8,19 @@ use understudy_core::replica::TickPhase;
 
 use super::peer_outbox::RemoteShard;
 
-/// The CPU time of one tick of all members, up to which a group or a phase takes new ones. It is what they
+/// The CPU time of one tick of all members, up to which a group, or a phase on a fast network, takes new ones. It is what they
 /// can add to the latency of the last member.
 const MAX_GROUP_COST: Duration = Duration::from_millis(1);
 
 /// Costs are noisy, so a member stays up to this cost.
 const MAX_RETAINED_COST: Duration = Duration::from_micros(1_500);
+
+/// A phase may cost half of the round trip that each commit needs anyway, up to this. Groups with different
+/// backups then share the datagrams to their other followers, where the network is the scarce resource.
+const MAX_PHASE_COST: Duration = Duration::from_millis(6);
+
+/// The round trip averages over about this many samples, so that one stall moves no phase.
+const ROUND_TRIP_SAMPLE_COUNT: u32 = 256;
 
 /// About as many records or acknowledgements fit a datagram.
 const MAX_MEMBER_COUNT: usize = 12;
@@ -33,6 +40,10 @@ pub(super) struct GroupMembership {
 }
 
 impl GroupMembership {
+    pub fn get_group_index(&self) -> usize {
+        self.group_index
+    }
+
     /// Returns whether the primary is light enough to tick together with others.
     pub fn is_shared(&self) -> bool {
         self.is_shared
@@ -53,15 +64,29 @@ pub(super) struct TickGroups {
     groups: Vec<Group>,
     /// Keeps the phases apart from those of other shards.
     phase_offset: u16,
+    /// The mean round trip from the light primaries to their backups.
+    round_trip: Duration,
 }
 
 impl Default for TickGroups {
     fn default() -> Self {
-        Self { groups: Vec::new(), phase_offset: fastrand::u16(..) }
+        Self { groups: Vec::new(), phase_offset: fastrand::u16(..), round_trip: Duration::ZERO }
     }
 }
 
 impl TickGroups {
+    /// Records the round trip from one light primary to its backup.
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        let sample = round_trip.min(4 * MAX_PHASE_COST);
+        self.round_trip =
+            (self.round_trip * (ROUND_TRIP_SAMPLE_COUNT - 1) + sample) / ROUND_TRIP_SAMPLE_COUNT;
+    }
+
+    /// Returns how many times the cost of a group the ticks of one phase may take.
+    pub fn get_phase_scale(&self) -> f32 {
+        (self.round_trip / 2).clamp(MAX_GROUP_COST, MAX_PHASE_COST).div_duration_f32(MAX_GROUP_COST)
+    }
+
     /// Updates `membership` for a primary with the given shard of its backup and CPU time of a tick,
     /// or ends it. Returns the phase of the group.
     pub fn update_membership(
@@ -132,7 +157,9 @@ impl TickGroups {
             }
         }
         let group = &self.groups[group_index];
+        let scale = self.get_phase_scale();
         let can_share = |index: usize, max_cost: Duration| {
+            let max_cost = max_cost.mul_f32(scale);
             costs[index].is_some_and(|cost| cost.saturating_add(get_cost(group)) <= max_cost)
         };
         let present_index = group.phase_index;
@@ -231,6 +258,30 @@ mod tests {
             phases.iter().for_each(|phase| *counts.entry(phase).or_default() += 1);
             assert!(counts.len() <= expected_phase_count, "{counts:?}");
             assert!(counts.values().all(|count| *count <= 15), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn phases_merge_while_round_trips_are_long_and_separate_afterwards() {
+        let mut groups = TickGroups::default();
+        let mut memberships: Vec<_> = (0..75).map(|_| None).collect();
+        // The round trip, its number of samples, and the range of the largest number of members in a phase.
+        for case @ (milliseconds, sample_count, expected_counts) in [
+            (1, 1_000, (6, 15)),
+            (100, 10, (6, 15)),
+            (8, 2_000, (36, 40)),
+            (100, 1_000, (57, 60)),
+            (1, 2_000, (6, 15)),
+        ] {
+            let round_trip = Duration::from_millis(milliseconds);
+            (0..sample_count).for_each(|_| groups.record_round_trip(round_trip));
+            let mut update_phases = || list_phases(&mut groups, &mut memberships, |it| it % 25);
+            (0..3).for_each(|_| drop(update_phases()));
+            let phases = update_phases();
+            assert_eq!(update_phases(), phases, "{case:?}");
+            let count_members = |phase| phases.iter().filter(|it| *it == phase).count();
+            let count = phases.iter().map(count_members).max().unwrap();
+            assert!((expected_counts.0..=expected_counts.1).contains(&count), "{case:?}: {count}");
         }
     }
 

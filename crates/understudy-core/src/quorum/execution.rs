@@ -1,5 +1,7 @@
 //! The calls of a [`Node`] that concern records, the process, its output and its snapshots.
 
+use std::time::Duration;
+
 use understudy_protocol::ids::{ReplicaId, Step};
 use understudy_protocol::replication::{Departure, DigestEntry};
 use understudy_protocol::time::HostTime;
@@ -63,6 +65,11 @@ impl Node {
         };
         (step <= limit.min(self.state.log.get_stored_end().step))
             .then(|| self.state.log.find_record(step))?
+    }
+
+    /// Returns the smoothed round trip to the backup, if this is a primary that has one.
+    pub fn get_backup_round_trip(&self) -> Option<Duration> {
+        self.get_primary()?.get_backup_round_trip()
     }
 
     /// Sets whether the backup of this primary keeps its role while it is only occasionally late, for this epoch.

@@ -1,6 +1,7 @@
 //! Appends records and digest entries, names their verifiers, and releases them.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use understudy_protocol::ids::{ReplicaId, Step};
 use understudy_protocol::replication::{DigestEntry, Entry, ProgramState};
@@ -134,6 +135,10 @@ impl Primary {
         let is_prompt = !follower.is_answer_outstanding()
             && follower.round_trip.mean < backup.round_trip.get_verification_timeout();
         is_prompt.then_some(replica)
+    }
+
+    pub fn get_backup_round_trip(&self) -> Option<Duration> {
+        Some(self.find_follower(self.backup?)?.round_trip.mean)
     }
 
     pub fn set_backup_retention(&mut self, is_enabled: bool) {
