@@ -36,6 +36,8 @@ from fleet_snapshot import MemberSnapshot
 
 # The limit on each phase but the starts of the matches and the measurements.
 PHASE_TIMEOUT_SECONDS = 60
+# An agent first hashes the system files.
+AGENT_TIMEOUT_SECONDS = 90
 CLOCK_PROBE_SECONDS = 3
 CONTROL_JOIN_SECONDS = 8
 FIRST_CONTROL_PORT = 8000
@@ -231,8 +233,11 @@ class Machine:
         self.run_phase(plan.load_machines[:1], self.add_shards)
         self.wait_at_barrier("shards")
         self.run_phase(plan.hosts, self.start_agent)
-        self.run_phase(plan.hosts, lambda: wait_until(self.is_agent_ready, "the agent is ready"))
-        self.wait_at_barrier("agents")
+        self.run_phase(
+            plan.hosts,
+            lambda: wait_until(self.is_agent_ready, "the agent is ready", AGENT_TIMEOUT_SECONDS),
+        )
+        self.wait_at_barrier("agents", AGENT_TIMEOUT_SECONDS)
         peers = plan.hosts if self.address in plan.load_machines else plan.etcd_members
         start_thread(self.sampler.sample_round_trips, Prober(self.address), peers)
         groups = (plan.hosts, plan.etcd_members, plan.load_machines)
@@ -419,7 +424,8 @@ class Machine:
             daemon = self.etcd
             shard, member = divmod(self.plan.etcd_members.index(self.address), ETCD_MEMBER_COUNT)
             is_hit = member == failure.zone_index
-            if failure.step == "leader" and shard == 0:
+            # The first of four or more shards has no matches.
+            if failure.step == "leader" and shard == len(self.plan.list_shard_urls()) - 1:
                 sleep_until(fault_time - 1)
                 is_hit = "\netcd_server_is_leader 1" in self.read_metrics()
         else:
