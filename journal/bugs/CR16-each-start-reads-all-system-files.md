@@ -16,12 +16,12 @@ Tried on Linux 7.3 with a mark on each inode, and compared with inotify(7).
 |---|---|---|
 | Write, truncation, allocation, mode, times, rename, removal, new name | Yes | |
 | A new hard link outside the tree, and a write through it | Yes, but only for a mark on the file itself | |
-| A store to a shared mapping | When the mapping ends | Each check, if a match has used the file on this host. Otherwise the hash at its load, or the comparison every 5 minutes |
+| A store to a shared mapping, or `io_submit` | When the file is closed | Each check, if the old content is in the cache. Otherwise the hash at its load, or the comparison every 5 minutes |
 | A write to a layer below an overlay | No, although it is visible | Only seven local file systems get marks |
 | A mount or an unmount | No | The unique mount ids. Linux 6.7 lacks them, and gets no marks |
 | A rename of an ancestor, such as `/usr` | None for `/usr/lib` | The ancestors and their direct entries are compared. My first version missed this, and the test showed it |
 
-The third row is the one loss. A file that no match has used, and that a process changes through a mapping which it keeps, is noticed up to 330 s late. A match that starts meanwhile gets the
+The third row is the one loss, [CF1](CF1-writes-without-an-event.md). A file whose content is not cached, and that a process changes in that way and keeps open, is noticed up to 330 s late. A match that starts meanwhile gets the
 old version from another host, or `ESTALE`. A status misses further stores to a dirty page too, so the earlier check was not exact for such a file either.
 
 ## Options
@@ -38,4 +38,4 @@ old version from another host, or `ESTALE`. A status misses further stores to a 
 **Cost.** The marks take 1 s of CPU time once for each version of the tree, keep about 1 KiB of kernel memory for each inode, and add 0.1 s to the exit of the agent. The comparison every 5 minutes now uses one thread instead of eight.
 
 **Tests.** `a_check_without_events_compares_only_the_ancestors_of_the_system_paths`, `each_kind_of_change_reaches_the_next_match_of_a_watching_agent`, `files_beyond_the_quota_of_marks_are_compared`,
-`a_write_to_a_layer_below_an_overlay_reaches_the_next_match` and `a_store_to_an_open_mapping_is_found_at_once_in_a_used_file_and_by_the_verification_in_any`.
+`a_write_to_a_layer_below_an_overlay_reaches_the_next_match` and `a_store_to_an_open_mapping_is_found_by_the_verification`.

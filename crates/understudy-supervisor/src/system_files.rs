@@ -99,12 +99,18 @@ impl SystemFiles {
         Self { system_paths: Some(system_paths), store, ..self }
     }
 
-    /// Makes the kernel report changes, so that a check compares only the files for which it cannot.
-    pub fn with_change_notifications(self) -> Self {
-        let watch = TreeWatch::create_watch().inspect_err(|error| {
+    /// Makes the kernel report changes, so that a check compares only the files for which it cannot, and
+    /// those whose content is in `cache`.
+    pub fn with_change_notifications(self, cache: Arc<ContentCache>) -> Self {
+        let watch = TreeWatch::create_watch(cache).inspect_err(|error| {
             tracing::info!(%error, "fanotify is unavailable, so each start compares all system files")
         });
         Self { watch: watch.ok().map(Arc::new), ..self }
+    }
+
+    /// Returns whether the kernel has granted those reports, which it does for 128 agents of a user.
+    pub fn has_change_notifications(&self) -> bool {
+        self.watch.is_some()
     }
 
     /// Returns whether a thread is preparing those reports. Until it ends, each check compares all files.
@@ -197,15 +203,6 @@ impl SystemFiles {
     fn find_mounted_scan(&self) -> Option<Arc<TreeScan>> {
         let tree = self.find_latest_tree()?;
         tree.scan.confirm_mounts(&tree.visibility.plan_system_tree())
-    }
-
-    /// Records that a match uses `content`, which may be a system file. It does no I/O.
-    pub fn record_use(&self, content: &ContentReference) {
-        if let Some((watch, tree)) = self.watch.as_ref().zip(self.find_latest_tree())
-            && tree.scan.find_file(content).is_some()
-        {
-            watch.record_use(content);
-        }
     }
 
     /// See [`Visibility::for_system`].
@@ -307,7 +304,6 @@ impl SystemFiles {
         cache: &ContentCache,
         progress: &Progress,
     ) -> io::Result<bool> {
-        self.record_use(content);
         let is_imported = cache.import_original(content, progress)?;
         let latest = self.find_latest_tree().filter(|_| !is_imported);
         if let Some(latest) = latest

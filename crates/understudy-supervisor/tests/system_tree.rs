@@ -63,7 +63,7 @@ impl Machine {
         let hidden_paths = vec![self.get_path("usr/lib/state")];
         SystemFiles::new(hidden_paths, Some(&self.directory.path().join("hashes")))
             .with_system_paths(vec![self.get_path("usr/lib")])
-            .with_change_notifications()
+            .with_change_notifications(self.cache.clone())
     }
 
     /// Returns what a match with `tree` reads from `name` on this machine, or the errno.
@@ -174,7 +174,11 @@ fn add_marks(agent: &SystemFiles) -> Arc<SystemTree> {
 }
 
 fn start_watching_agent(machine: &Machine) -> (SystemFiles, Arc<SystemTree>) {
-    let agent = machine.start_agent();
+    // Other agents of this user may hold all fanotify groups.
+    let mut agent = None;
+    let has_group = || agent.insert(machine.start_agent()).has_change_notifications();
+    wait_until(has_group, Duration::from_secs(300));
+    let agent = agent.unwrap();
     let tree = add_marks(&agent);
     (agent, tree)
 }
@@ -230,27 +234,48 @@ fn each_kind_of_change_reaches_the_next_match_of_a_watching_agent() {
     }
 }
 
-#[test]
-fn a_store_to_an_open_mapping_is_found_at_once_in_a_used_file_and_by_the_verification_in_any() {
-    let machines = [(); 2].map(|()| Machine::new(env!("CARGO_TARGET_TMPDIR")));
-    let mut mappings = machines.each_ref().map(|machine| {
-        // SAFETY: Only this test writes to the file, and nothing truncates it.
-        unsafe { memmap2::MmapMut::map_mut(&machine.write_file("usr/lib/rules", "a")) }.unwrap()
-    });
+/// Returns what the next match reads after a store to a mapping that stays open, and after `prepare_start`.
+fn read_after_store(
+    used_name: Option<&str>,
+    prepare_start: fn(&SystemFiles),
+) -> Result<String, i32> {
+    // On tmpfs too, the first store to a page changes the times.
+    let machine = Machine::new("/dev/shm");
+    machine.write_file("usr/lib/equal", "a");
+    let file = machine.write_file("usr/lib/rules", "a");
+    // SAFETY: Only this test writes to the file, and nothing truncates it.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
     std::thread::sleep(SETTLING_TIME);
-    for (is_used, (machine, mapping)) in
-        [true, false].into_iter().zip(machines.iter().zip(&mut mappings))
-    {
-        let (agent, tree) = start_watching_agent(machine);
-        if is_used {
-            assert_eq!(machine.read_file(&agent, &tree, "usr/lib/rules").unwrap(), "a");
-        }
-        mapping.copy_from_slice(b"b");
-        if !is_used {
-            agent.verify_tree(Duration::ZERO, &Progress::default()).unwrap();
-        }
-        let content = machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules");
-        assert_eq!(content, Ok("b".into()), "is_used={is_used}");
+    let (agent, _) = start_watching_agent(&machine);
+    let tree = capture_tree(&agent);
+    if let Some(name) = used_name {
+        assert_eq!(machine.read_file(&agent, &tree, name).unwrap(), "a");
+    }
+    mapping.copy_from_slice(b"b");
+    prepare_start(&agent);
+    machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules")
+}
+
+#[test]
+fn a_store_to_an_open_mapping_is_found_at_once_if_the_old_content_is_cached() {
+    for name in ["usr/lib/rules", "usr/lib/equal"] {
+        assert_eq!(read_after_store(Some(name), |_| {}), Ok("b".into()), "{name}");
+    }
+}
+
+#[test]
+fn a_store_to_an_open_mapping_is_found_by_the_verification() {
+    let verify_tree =
+        |agent: &SystemFiles| agent.verify_tree(Duration::ZERO, &Progress::default()).unwrap();
+    assert_eq!(read_after_store(None, verify_tree), Ok("b".into()));
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "CF1: the next match gets Err(116)")]
+    fn a_store_to_an_open_mapping_reaches_the_next_match() {
+        let content = super::read_after_store(None, |_| {});
+        assert!(content == Ok("b".into()), "CF1: the next match gets {content:?}");
     }
 }
 

@@ -149,6 +149,11 @@ impl ContentCache {
         })
     }
 
+    /// Returns the hashes of all entries. It does no I/O, and counts as no use.
+    pub(crate) fn list_hashes(&self) -> HashSet<ContentHash> {
+        self.lock_entries().by_hash.keys().copied().collect()
+    }
+
     pub(crate) fn find_size(&self, hash: &ContentHash) -> Option<u64> {
         self.lock_entries().by_hash.get(hash).map(|entry| entry.size)
     }

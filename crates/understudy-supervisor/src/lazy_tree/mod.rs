@@ -7,6 +7,7 @@ mod status;
 mod store;
 mod watch;
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -54,6 +55,22 @@ impl LazyTree {
 
     pub(crate) fn get_index(&self) -> TreeIndex<'_> {
         TreeIndex(&self.index)
+    }
+
+    /// Returns the paths of all files with one of `hashes`. This host has built the index.
+    fn list_paths(&self, hashes: &HashSet<ContentHash>) -> Vec<Vec<u8>> {
+        let (index, mut paths) = (self.get_index(), Vec::new());
+        let mut directories = Vec::from_iter(index.find_entry(b"").map(|root| (Vec::new(), root)));
+        while let Some((directory_path, directory)) = directories.pop() {
+            for entry in index.iterate_children(&directory) {
+                let get_path = || [&directory_path, &b"/"[..], entry.name].concat();
+                match get_hash(&entry) {
+                    None => directories.push((get_path(), entry)),
+                    Some(hash) => paths.extend(hashes.contains(&hash).then(get_path)),
+                }
+            }
+        }
+        paths
     }
 
     /// Returns the files of this tree that `other` lacks at their paths, one for each hash.

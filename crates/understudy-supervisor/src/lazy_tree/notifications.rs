@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use crate::mounts::has_unique_mount_id;
 
-/// The last close of a writable descriptor or mapping also covers stores to that mapping, which have no event.
+/// The last close of a writable descriptor or mapping also covers stores and `io_submit`, which have no event.
 const FILE_EVENTS: u64 = libc::FAN_MODIFY
     | libc::FAN_ATTRIB
     | libc::FAN_CLOSE_WRITE

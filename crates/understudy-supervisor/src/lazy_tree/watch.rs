@@ -3,21 +3,22 @@
 //! A full comparison marks each inode before it reads its status. The result holds until the kernel reports a change
 //! of one. All that has no mark is compared at each check, so the marks only save work.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::ContentHash;
 
 use super::notifications::NotificationGroup;
 use super::status::{Marker, ScanDirectory};
 use super::{CheckDepth, MAX_STATUS_THREAD_COUNT, TreeScan};
-use crate::Progress;
+use crate::{ContentCache, Progress};
 
-/// How long a full comparison holds. A store to a mapping that stays open has no event.
+/// How long a full comparison holds. A store to a mapping and a write by `io_submit` have no event until
+/// their file is closed.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(330);
 
 /// The full comparisons in a row that confirm a scan before it gets marks, which cost as much as three. A tree that
@@ -31,6 +32,16 @@ struct MarkedScan {
     unmarked_directories: Arc<[ScanDirectory]>,
     /// When a full comparison that has confirmed `scan` began, unless events have been discarded since.
     confirmed_at: Option<Instant>,
+    cached_files: Arc<CachedFiles>,
+}
+
+/// The files of a scan whose content is in the cache. Each check compares them although they have marks, since no
+/// load would expose a change without an event.
+#[derive(Debug, Default)]
+struct CachedFiles {
+    /// The entries of the cache when `paths` were listed.
+    hashes: HashSet<ContentHash>,
+    paths: Vec<Vec<u8>>,
 }
 
 #[derive(Debug)]
@@ -38,20 +49,18 @@ pub(crate) struct TreeWatch {
     group: NotificationGroup,
     /// Never held during disk I/O.
     marked: Mutex<Option<MarkedScan>>,
-    /// The paths of the files that matches have used, which each check compares although they have marks. The cache
-    /// holds their old content, so no load would expose a change without an event. The tree bounds their number.
-    used_paths: Mutex<BTreeSet<Vec<u8>>>,
+    cache: Arc<ContentCache>,
     /// The full comparisons since the latest change.
     comparison_count: AtomicU32,
     is_marking: AtomicBool,
 }
 
 impl TreeWatch {
-    pub fn create_watch() -> io::Result<Self> {
+    pub fn create_watch(cache: Arc<ContentCache>) -> io::Result<Self> {
         Ok(Self {
             group: NotificationGroup::create_group()?,
             marked: Mutex::default(),
-            used_paths: Mutex::default(),
+            cache,
             comparison_count: AtomicU32::new(0),
             is_marking: AtomicBool::new(false),
         })
@@ -61,13 +70,19 @@ impl TreeWatch {
         self.marked.lock().expect("lock is not poisoned")
     }
 
-    fn lock_used_paths(&self) -> MutexGuard<'_, BTreeSet<Vec<u8>>> {
-        self.used_paths.lock().expect("lock is not poisoned")
-    }
-
-    /// Makes each later check of the files compare the one at the path of `content`.
-    pub fn record_use(&self, content: &ContentReference) {
-        self.lock_used_paths().insert(content.path.clone());
+    /// Returns `previous`, unless the cache has got further entries since.
+    fn list_cached_files(
+        &self,
+        scan: &Arc<TreeScan>,
+        previous: Arc<CachedFiles>,
+    ) -> Arc<CachedFiles> {
+        let hashes = self.cache.list_hashes();
+        if hashes.is_subset(&previous.hashes) {
+            return previous;
+        }
+        let files = Arc::new(CachedFiles { paths: scan.tree.list_paths(&hashes), hashes });
+        self.update_marks(scan, |marked| marked.cached_files = files.clone());
+        files
     }
 
     /// Applies `update` to the marks of `scan`, if it has any.
@@ -97,17 +112,17 @@ impl TreeWatch {
     ) -> Option<bool> {
         // `check_scan` ends the confirmation before it discards events, so the queue is read first.
         let is_queue_empty = self.group.is_queue_empty();
-        let directories = self.update_marks(scan, |marked| {
+        let (directories, cached_files) = self.update_marks(scan, |marked| {
             let age = marked.confirmed_at?.elapsed();
             (is_queue_empty && age <= MAX_CONFIRMATION_AGE)
-                .then(|| marked.unmarked_directories.clone())
+                .then(|| (marked.unmarked_directories.clone(), marked.cached_files.clone()))
         })??;
-        let used_paths = match depth {
-            CheckDepth::Files => self.lock_used_paths().clone(),
-            CheckDepth::Directories => BTreeSet::new(),
+        let cached_files = match depth {
+            CheckDepth::Files => self.list_cached_files(scan, cached_files),
+            CheckDepth::Directories => Arc::default(),
         };
         Some(
-            used_paths.iter().all(|path| scan.is_file_current(path, progress))
+            cached_files.paths.iter().all(|path| scan.is_file_current(path, progress))
                 && scan.are_directories_current(&directories, depth, thread_count, progress),
         )
     }
@@ -175,7 +190,12 @@ impl TreeWatch {
         let (confirmed_at, marker) = (Some(Instant::now()), Marker::new(&self.group));
         if scan.compare_tree(CheckDepth::Files, 1, Some(&marker), &Progress::default()) {
             let (scan, unmarked_directories) = (Arc::downgrade(scan), marker.finish_marking());
-            *self.lock_marked() = Some(MarkedScan { scan, unmarked_directories, confirmed_at });
+            *self.lock_marked() = Some(MarkedScan {
+                scan,
+                unmarked_directories,
+                confirmed_at,
+                cached_files: Arc::default(),
+            });
         }
     }
 
@@ -205,7 +225,12 @@ mod tests {
         std::thread::sleep(Duration::from_millis(2_100));
         let files = SystemFiles::new(Vec::new(), None).with_system_paths(vec![system_path]);
         let scan = &files.capture_tree(Duration::ZERO, progress, &mut |_| {}).unwrap().scan;
-        let watch = Arc::new(TreeWatch::create_watch().unwrap());
+        let cache = ContentCache::open_directory(root.path().join("cache"), 0).unwrap();
+        // Other agents of this user may hold all fanotify groups.
+        let (cache, mut watch) = (Arc::new(cache), None);
+        let has_group = || watch.insert(TreeWatch::create_watch(cache.clone())).is_ok();
+        wait_until(has_group, Duration::from_secs(300));
+        let watch = Arc::new(watch.unwrap().unwrap());
         let check_quickly = || watch.check_unmarked_entries(scan, CheckDepth::Files, 1, progress);
 
         for _ in 0..MIN_COMPARISON_COUNT {
@@ -214,7 +239,7 @@ mod tests {
         }
         wait_until(|| !watch.is_marking(), Duration::from_secs(60));
         let directories = watch.update_marks(scan, |it| it.unmarked_directories.clone()).unwrap();
-        let paths: BTreeSet<_> = directories.iter().map(|it| it.1.as_path()).collect();
+        let paths: HashSet<_> = directories.iter().map(|it| it.1.as_path()).collect();
         assert_eq!(paths, root.path().ancestors().collect());
         fs::read(&file_path).unwrap();
         fs::write(root.path().join("unrelated"), "").unwrap();

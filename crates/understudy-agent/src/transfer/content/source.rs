@@ -96,7 +96,6 @@ impl ContentSource {
     pub(super) async fn acquire_content(&self, content: &ContentReference) -> anyhow::Result<()> {
         let timeout = self.get_progress_timeout();
         let mut requester = self.clone();
-        self.host.system_files.record_use(content);
         while !self.host.content_cache.contains_content(content) {
             let acquisition = if content.is_tree() {
                 requester.start_tree(content.clone())
