@@ -70,6 +70,6 @@ The long gaps of the second row began with a [storm of hand-overs](slow-hand-ove
 - My first guess for the 17 epochs was the hand-over after 1 s without a quorum, whose period fits. With a slow arbiter it happened once in a match, and did not alternate.
 - A lease of the mean response time plus four deviations needed about ten exchanges to adapt, because it discounts outliers. With turns of 150 ms the gap was 3.7 s, against 1.7 s.
 - The first model let a process run one step a turn, which made each catch-up look slow.
-- **Turns of 300 ms on all members still give gaps of up to 8 s,** and turns of 150 ms with two deaths 3.1 s. A shard could advance its takeovers more often than its other matches. Not built.
+- **Turns of 300 ms on all members still give gaps of up to 8 s,** and turns of 150 ms with two deaths 3.1 s. A shard now [serves its takeovers first](takeovers-first.md), which this model omits.
 - A match that loses two members needs two claims, and each can wait for the batch before it. So an arbiter that takes over 700 ms still breaks P5.
 - The probes of hosts without a match in a shard of the arbiter are unchanged. 400 hosts send about 1,300 a second to each, and they also detect its rollback.
