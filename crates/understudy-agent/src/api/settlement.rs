@@ -21,7 +21,7 @@ use super::summary::derive_state;
 /// How often one agent of each compatibility class scans the matches while a host is down.
 const LOSS_SCAN_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The bound on the intervals between two scans while the hosts do not change and no match is lost.
+/// The bound on the intervals between two scans while only one host is down and no match is lost.
 const MAX_SCAN_INTERVAL_COUNT: u32 = 16;
 
 /// The delay after a failed scan doubles between these bounds.
@@ -32,8 +32,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const SCAN_TIMEOUT_PER_HOST: Duration = Duration::from_millis(100);
 const MIN_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Spaces out the periodic scans, each of which reads all matches. Only a change of the hosts makes a match lost, and
-/// a large fleet always has one that is down.
+/// Spaces out the periodic scans, each of which reads all matches. A large fleet always has a host that is down, and
+/// that alone makes no match lost. Two may have returned and failed again between two samples.
 #[derive(Default)]
 struct ScanBackoff {
     /// Each agent, and whether it has failed.
@@ -45,7 +45,8 @@ struct ScanBackoff {
 impl ScanBackoff {
     /// Ends one `LOSS_SCAN_INTERVAL`, and returns whether a scan is due.
     fn finish_interval(&mut self, agents: Vec<(AgentId, bool)>, has_pending_work: bool) -> bool {
-        if has_pending_work || agents != self.agents {
+        let failed_count = agents.iter().filter(|(_, has_failed)| *has_failed).count();
+        if has_pending_work || failed_count > 1 || agents != self.agents {
             (self.agents, self.interval_count) = (agents, 0);
         }
         self.interval_count = self.interval_count.wrapping_add(1);
@@ -183,15 +184,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn scans_back_off_until_a_host_changes_or_work_is_pending() {
+    fn scans_back_off_only_while_one_host_is_down_and_nothing_changes() {
         let mut backoff = ScanBackoff::default();
-        let mut list_due_intervals = |has_failed, has_pending_work, interval_count| {
-            let agents = vec![(AgentId(1), true), (AgentId(2), has_failed)];
+        let mut list_due_intervals = |second_agent, has_pending_work, interval_count| {
+            let agents = vec![(AgentId(1), true), second_agent];
             let is_due = |_: &u32| backoff.finish_interval(agents.clone(), has_pending_work);
             Vec::from_iter((1..=interval_count).filter(is_due))
         };
-        assert_eq!(list_due_intervals(false, false, 50), [1, 2, 4, 8, 16, 32, 48]);
-        assert_eq!(list_due_intervals(true, false, 5), [1, 2, 4]);
-        assert_eq!(list_due_intervals(true, true, 3), [1, 2, 3]);
+        assert_eq!(list_due_intervals((AgentId(2), false), false, 50), [1, 2, 4, 8, 16, 32, 48]);
+        assert_eq!(list_due_intervals((AgentId(3), false), false, 5), [1, 2, 4]);
+        assert_eq!(list_due_intervals((AgentId(3), false), true, 3), [1, 2, 3]);
+        assert_eq!(list_due_intervals((AgentId(3), true), false, 5), [1, 2, 3, 4, 5]);
     }
 }
