@@ -33,7 +33,7 @@ Each match has copies on two hosts, and the smallest match is unknown, since it 
 | Tokens, pools and hosts | Every agent has all of them | They wait only for the 10 s, so a matchmaker still gets connect tokens for running matches |
 | A read that overlaps the marker | A check after the read would pass, although the read came too early | The client notes when it learned of the marker, and a read must begin after that |
 
-Not measured: a restore of 60,000 running and 119,000 ended matches on four shards.
+[Smaller restores](arbiter-requests.md#the-restore) are measured, and one of 60,000 running and 119,000 ended matches on four shards is extrapolated from them.
 
 ## Acceptance
 
