@@ -285,17 +285,18 @@ fn other_keepers_continue_the_starts_of_an_agent_without_the_arbiter() {
 #[test]
 fn another_agent_announces_a_loss_while_the_one_with_the_lowest_id_lacks_the_arbiter() {
     let cluster = TestCluster::start_cluster("--hosts 4 --gateways 0 --failure-timeout 1s");
-    let (mut agent, relay) = restart_behind_relay(&cluster);
+    let (agent, relay) = restart_behind_relay(&cluster);
+    let mut agents = [ChildAgent::replace_agent(&cluster, "host-1"), agent];
     let read_agent_id = |host: &str| {
         let hosts = cluster.list_items("host list");
         get_text(&hosts.iter().find(|it| it["name"] == host).unwrap()["agent_id"]).to_owned()
     };
-    // Each start chooses a random id.
+    // Each start chooses a random id. `cluster up` would write a configuration without the relay.
     while read_agent_id("host-3") > read_agent_id("host-1") {
-        drop(agent);
-        kill_hosts(&cluster, &["host-1"]);
-        cluster.restart_dead_agents();
-        agent = ChildAgent::replace_agent(&cluster, "host-3");
+        drop(agents);
+        let config_paths = ["host-1", "host-3"].map(|it| format!("cluster/hosts/{it}/agent.toml"));
+        agents = config_paths.map(|path| ChildAgent::spawn_agent(&cluster, &path));
+        agents.iter().for_each(|agent| agent.wait_for_log("agent is ready"));
     }
     cluster.start_match("one", "--copies 2 --primary-host host-2 --backup-host host-4");
     let mut config = load_admin_config(&cluster);
