@@ -52,5 +52,6 @@ Hosts whose packages were installed separately differ in the change time of each
 | The wait for a silent member | 3 to 6 s of the 7 to 11 s above |
 | A host above 60% of its CPU refuses a fourth member | 0 to 28 refusals in each of the first six runs. It is the reserve for takeovers, and stays |
 | Each index takes its full size in memory and on disk | 10 MB for each different tree of a cell, shared by all matches of a host |
-| A start makes three copies in turn, after about 27 steps of the loader | 0.1 s on an idle machine, of which the copies take half. On the busy VMs the first copy and the claim alone took 0.13 to 0.49 s in two samples |
+| A start makes three copies in turn, after about 27 steps of the loader | 0.1 to 0.2 s on one loaded machine, of which the copies take about half. On the busy VMs the first copy and the claim alone took 0.13 to 0.49 s in two samples |
+| A host that loses the primary role during a start answers only after 10 s, since only a primary sees that the copies are complete | p99 of the starts stayed at 11 s on the 40 VMs, while p50 fell to 0.7 s. 45 of 6,205 matches had a takeover in their first second, and 118 in two. I inferred the cause from the code. The API could poll the record instead |
 | A client repeats a start at another agent after a probe of 300 ms | 476 of 6,650 starts on the 40 VMs ran twice, before [CR16](bugs/CR16-each-start-reads-all-system-files.md) was fixed. Not changed |

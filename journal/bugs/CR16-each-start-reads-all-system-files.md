@@ -1,12 +1,22 @@
 # CR16, ST1: each start read the status of all system files
 
 **Found by** a review of the code, and measured by an independent test, both by models. With 157,000 system files a start cost the agents 1.3 to 1.6 s of CPU time, against 50 ms with none.
-On 40 VMs, 34 starts a second thus asked for a quarter of all cores.
+At 33 starts a second that is over 40 cores, less what concurrent starts share.
 
 **Cause.** Each of the four hosts compared every file with its tree, one host after another. That was also most of the 0.4 to 0.6 s of ST1, which had been blamed on the certification of the copies.
 
 **Fix.** A comparison stays valid until the kernel reports a change (`lazy_tree/watch.rs`). Each inode gets a fanotify mark before its status is read, and the kernel queues an event before the
 syscall returns, so an empty queue proves as much as a new comparison. Any event causes a full comparison, as before. The mounts, the resolved system paths and all without a mark are still compared at each check.
+
+Three alternating runs of 20 starts of a `small` match on four hosts, after four earlier starts. The machine was overloaded, and the new build is a development build, against a release build.
+
+| | Before | After |
+|---|---|---|
+| CPU time of all agents for a start, ms | 1,863, 1,858, 1,982 | **115, 141, 130** |
+| `match start`, median in ms | 418, 440, 468 | 145, 224, 218 |
+| CPU time of the four earlier starts together, s | 7.5, 7.1, 8.1 | 12.0, 12.1, 11.7 |
+
+The CPU time includes the ticks of the matches that run meanwhile. The fix was not measured by itself on separate machines.
 
 ## What the kernel reports
 
