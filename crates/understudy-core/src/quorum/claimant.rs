@@ -245,11 +245,12 @@ impl Claimant {
         {
             return false;
         }
-        // The log of a later epoch could discard the local process, and its source has no working one to replace that.
+        // A log with other records could discard the local process, and its source has no working one to replace that.
         let is_harmful = |member: &SealedMember| {
-            state.process.is_some()
-                && (member.reply.execution.process.is_none() || member.reply.is_process_stalled)
-                && member.reply.log_end.epoch > log_end.epoch
+            state.process.as_ref().is_some_and(|process| {
+                member.reply.log_end.epoch > log_end.epoch
+                    || (member.reply.log_end > log_end && process.is_ahead_of_log())
+            }) && (member.reply.execution.process.is_none() || member.reply.is_process_stalled)
         };
         let has_failed = |member: &SealedMember| {
             self.failed_sources.contains(&member.replica) || is_harmful(member)

@@ -1,11 +1,11 @@
 //! Two members that have deposed each other in a partition, and a further fault of the winner.
 
 use understudy_sim::scenario::Target::{Host, Primary};
-use understudy_sim::scenario::{Copies, Fault, MEBIBYTE};
+use understudy_sim::scenario::{Copies, Direction, Fault, Impairment, MEBIBYTE, Remote};
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, RecordKind};
 
-use crate::plans::{PAIR_PARTITION, plan_fault};
+use crate::plans::{PAIR_PARTITION, SETTLED_TIME, plan_fault};
 use crate::variants::{assert_each, assert_freeze, run_choices};
 
 const PARTITION_TIME: u64 = 12_000;
@@ -49,5 +49,29 @@ fn loser_waits_for_the_copy_of_the_winner_only_while_that_is_alive() {
             matches!(list_takeover_times(it)[..], [_, second, third]
                 if second < crash_time && third < crash_time + 2_000)
         });
+    }
+}
+
+/// The successor may fail before its first record. The former primary is then only ahead of the log.
+#[test]
+fn successor_whose_process_fails_does_not_overwrite_the_process_of_the_former_primary() {
+    let isolation = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
+    // Nothing detects a process that lists its pages for ever, so the match then resumes only with the kill.
+    for (failure, max_freeze) in
+        [(Fault::StopProcess, 2_500), (Fault::SpinProcess, 5_000), (Fault::KillProcess, 2_500)]
+    {
+        for (failure_delay, heal_delay) in [(0, 100), (0, 800), (60, 100), (60, 800), (400, 800)] {
+            let faults = [
+                // The members are on hosts 0 and 1.
+                plan_fault(0, Host(2), Fault::Cordon, SETTLED_TIME / 2),
+                plan_fault(SETTLED_TIME, Host(0), isolation, heal_delay),
+                plan_fault(SETTLED_TIME, Host(1), isolation, heal_delay),
+                plan_fault(SETTLED_TIME + failure_delay, Host(1), failure, 10_000),
+                plan_fault(SETTLED_TIME + 4_000, Primary, Fault::KillProcess, 0),
+            ];
+            let outcomes = run_choices(&[Copies::Two], 3, &faults, |_| {});
+            assert_each(&outcomes, |it| !it.is_lost);
+            assert_freeze(&outcomes, max_freeze);
+        }
     }
 }

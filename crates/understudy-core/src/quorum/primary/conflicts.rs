@@ -13,9 +13,16 @@ use crate::quorum::timers::Timer;
 impl Primary {
     /// Returns the last step of the common prefix of both logs, if the process of `member` has run later steps.
     fn find_divergence(&self, state: &ReplicaState, member: &Progress) -> Option<Step> {
-        let Stream::Probing(Some(base)) = member.stream else { return None };
+        let step = match member.stream {
+            Stream::Probing(Some(base)) => state.log.find_boundary(base.offset).step,
+            // Only a further record discards a process that is ahead of the log.
+            Stream::Replicating if member.is_ahead_of_log() => {
+                Some(state.log.find_boundary(member.acknowledged_offset).step)
+                    .filter(|step| *step < state.log.get_end().step)?
+            }
+            _ => return None,
+        };
         let process = member.execution?.process?;
-        let step = state.log.find_boundary(base.offset).step;
         (self.quorum.current.contains(member.get_id())
             && member.condition != Condition::Gone
             && process.step > step)

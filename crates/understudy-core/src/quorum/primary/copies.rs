@@ -309,7 +309,10 @@ impl Primary {
             it.check_digest(binding)
                 .unwrap_or_else(|| !it.is_process_unusable() && it.comparison.output.is_open())
         };
-        self.list_members().any(|it| it.get_id() == replica && can_continue(it))
+        // A process that is ahead of the log verifies nothing, but can still take over.
+        let is_ahead =
+            |it: &Progress| it.is_ahead_of_log() && it.check_succession(binding) != Some(false);
+        self.list_members().any(|it| it.get_id() == replica && (can_continue(it) || is_ahead(it)))
             && !self.list_members().any(|it| {
                 it.get_id() != replica && it.condition == Condition::Responsive && can_continue(it)
             })
