@@ -61,3 +61,20 @@ Two copies of one build differed by about 1%. Figures are for one match and tick
 | Hold each datagram for 1 ms to fill it | It adds 2 ms to each commit, and batches that end early are further apart than that |
 | No log-ahead for tick groups | It saves one of 5.7 messages, but needs a preview instead, and the backup then runs after the primary |
 | Longer intervals between heartbeats on noisy paths | The interval is part of each gap, and the timeout is already at its bound there |
+
+## Other loads
+
+Release builds of `303c32bb` and of all these changes, with [larger phases](tick-phases-on-slow-networks.md) and unrelated work on takeovers, ran side by side on four hosts without added jitter. Each row is one run on the busy VM.
+
+| Measure | Before | After |
+|---|---|---|
+| 200 `small` matches: µs of shards and of processes; datagrams | 214, 118; 4.61 | 165, 108; 3.71 |
+| 30 `full` matches: µs of shards and of processes | 1,375, 982 | 1,359, 976 |
+| 12 `skewed` matches, likewise | 961, 6,879 | 966, 6,879 |
+| T7 for 40 `small` matches: ms added to ticks, p50 and p99 | 1.34, 2.67 | 1.61, 3.56 |
+| T8 for them, `follower-stalls`: further ms at p99, against the limit of 5 | None | 2.15 |
+
+In another run of T7 the machine stalled, and the p99 was 57 and 172 ms. T7 and T8 were not measured for `full` and `skewed`, which join no tick group.
+
+**T9 has not moved on an otherwise idle machine,** where answers were rarely late before. `small` had ratios of 6.83, 6.29 and 5.81, and then 6.10, 5.91 and 6.43, in alternating runs without LTO on a VM that lost up to 180 s of CPU in a run.
+A tick still wakes 2.4 processes at about 40 µs each, and visits replicas six times in a flat profile, where no function of the agent has over 4%. [The floor](shard-wake-ups.md#the-floor) stands.
