@@ -21,7 +21,7 @@ use crate::store::{Call, Queue};
 const PAGE_KEY_COUNT: u32 = 4096;
 const PAGE_ROOT_ENTRY_COUNT: u32 = 8192;
 
-/// The bound on the pointers that one page restores, concurrently and in about eight batches.
+/// The bound on the pointers that one page reads singly and restores, concurrently and in about eight batches.
 const PAGE_REPAIR_COUNT: usize = 500;
 
 /// A scan whose position has not changed for this long has failed.
@@ -125,7 +125,12 @@ impl Arbiter {
             Selection::Entries { limit: PAGE_ROOT_ENTRY_COUNT, changed_since: Revision(0) };
         let end = format!("{}\0", last.key);
         let scan = Scan { start: first.key.clone(), end: end.clone(), selection };
-        let root_page = self.shards.root.scan_keys(scan).await?;
+        // The range only saves the reads of single pointers. It also has the whole records of shard 0, and so can
+        // be too large for one call.
+        let root_page = match page.entries.len() > PAGE_REPAIR_COUNT {
+            true => self.shards.root.scan_keys(scan).await.unwrap_or_default(),
+            false => ScanResult::default(),
+        };
         let (keys, next_key) = find_missing_pointers(shard_index, &page.entries, &root_page);
         let names = keys.iter().map(|key| &key[MatchRecord::KEY_PREFIX.len()..]);
         try_join_all(Vec::from_iter(names.map(|name| self.restore_pointer(shard_index, name))))

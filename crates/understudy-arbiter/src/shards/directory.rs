@@ -277,6 +277,9 @@ impl Shards {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::net::TcpStream;
+
     use super::*;
     use crate::store::format_fence_key;
     use crate::{Arbiter, ListOptions};
@@ -331,6 +334,32 @@ mod tests {
                 shards.read_key(create_call(), 0, &format!("matches/{name}")).await.unwrap();
             assert_eq!(entry.unwrap().value, expected.as_bytes());
         }
+    }
+
+    fn read_sent_bytes(etcd: &LocalEtcd) -> f64 {
+        let url = etcd.get_endpoints().remove(0);
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let metrics = std::io::read_to_string(stream).unwrap();
+        let name = "etcd_network_client_grpc_sent_bytes_total ";
+        metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn restores_a_few_pointers_without_reading_the_records_between_them() {
+        const RECORD_BYTES: usize = 200_000;
+        let ([root, _other], arbiter) = start_shards().await;
+        let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
+        let store = shards.get_store(create_call(), 1).await.unwrap();
+        let value = vec![b'x'; RECORD_BYTES];
+        shards.root.write_key(create_call(), "matches/b", None, Some(&value)).await.unwrap();
+        for key in ["matches/a", "matches/c"] {
+            store.write_key(create_call(), key, None, Some(b"shard")).await.unwrap();
+        }
+        arbiter.restore_pointers().await.unwrap();
+        assert!(shards.read_key(create_call(), 0, "matches/c").await.unwrap().is_some());
+        let sent_bytes = read_sent_bytes(&root);
+        assert!(sent_bytes < RECORD_BYTES as f64, "shard 0 has sent {sent_bytes} bytes");
     }
 
     #[tokio::test]
