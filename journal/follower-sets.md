@@ -38,4 +38,4 @@ The worst pair has up to a third more, because unequal zones and whole numbers o
 
 - A failure or a move replaces one follower of each match by a different host, so the sets of old matches decay. New matches restore them.
 - `balances_cells_whose_agents_scan_in_phase` bounds the starts outside the cell of the entry host, for four seeds. That count is chaotic: without sets, 18 seeds gave 258 to 1,388 and once 13,426, above the bound.
-  With sets, one of its four seeds gave 12,825. Followers only break ties between primaries, so the test keeps its earlier draws. The cause of those rare runs is not analysed.
+  With sets, one of its four seeds gave 12,825. That test keeps its earlier draws, and a second one asserts the balance with sets and is expected to fail on that bound (CS1). The cause of those rare runs is not analysed.

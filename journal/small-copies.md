@@ -35,6 +35,7 @@ On the 40 VMs, in one run each, a build with this change and those of the takeov
 
 One file, a certificate store, differed between the VMs. So each had its own system tree, and downloaded about 8 MB from each first primary of its cell before its first copy from there. That is eight times a small copy,
 and up to 380 MB for each host that restarts. A host now gets an index as a delta against its own: **15 KB instead of 10 MB** for one changed file, after a request of about 20 KB. The result must have the hash of the index, or the whole is downloaded.
+That gain holds only for clones of one image with changed files. An independent test measured 52% of the index for one added file, and 99.6% between hosts that were installed separately, since the entries have timestamps. [Such a delta is not sent](bugs/CS2-large-index-delta-times-out.md).
 
 | Option | Verdict |
 |---|---|

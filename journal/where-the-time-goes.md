@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later run](full-fleet.md) has the table of the faster code.
+
 ## The question
 
 Do 3,000 takeovers among 60,000 matches on 400 hosts meet T4, do two racks and a zone lose nothing, and which phase and which resource does the freeze consist of?

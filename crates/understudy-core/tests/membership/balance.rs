@@ -34,16 +34,31 @@ fn assert_refilled(workload: &Workload, host: usize, matches_per_host: usize) {
     }
 }
 
-#[test]
-fn balances_cells_whose_agents_scan_in_phase() {
-    for seed in 1..=4 {
+/// Asserts the balance for four seeds, and returns the starts of each outside the cell of their entry host.
+fn start_matches_in_phase(uses_follower_sets: bool) -> [usize; 4] {
+    [1, 2, 3, 4].map(|seed| {
         let mut workload = Workload::new(400, 400, 110, seed);
-        // Any change in the order of the random draws changes the remote starts; see journal/follower-sets.md.
-        workload.fleet.uses_follower_sets = false;
+        workload.fleet.uses_follower_sets = uses_follower_sets;
         workload.start_matches(60_000, 650);
         let remote_count = workload.remote_start_count;
         workload.fleet.assert_balanced(&format!("seed {seed}, {remote_count} remote starts"));
-        assert!(remote_count <= 9000, "seed {seed}: {remote_count}");
+        remote_count
+    })
+}
+
+#[test]
+fn balances_cells_whose_agents_scan_in_phase() {
+    let remote_counts = start_matches_in_phase(false);
+    assert!(remote_counts.iter().all(|count| *count <= 9000), "{remote_counts:?}");
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "CS1: too many remote starts")]
+    fn balances_cells_with_follower_sets_whose_agents_scan_in_phase() {
+        let remote_counts = super::start_matches_in_phase(true);
+        let is_bounded = remote_counts.iter().all(|count| *count <= 9000);
+        assert!(is_bounded, "CS1: too many remote starts: {remote_counts:?}");
     }
 }
 

@@ -16,6 +16,9 @@ use super::LazyTree;
 /// A block has about 4 KiB, so the hashes take 0.2% of an index.
 const MEAN_BLOCK_ENTRY_COUNT: u64 = 64;
 
+/// A delta is sent as one frame, which has one timeout. A larger one is replaced by a delta that gives no tree.
+const MAX_DELTA_BYTES: usize = 256 << 10;
+
 const INTEGER_BYTES: usize = size_of::<u32>();
 
 #[derive(Serialize, Deserialize)]
@@ -75,7 +78,8 @@ impl LazyTree {
                 None => parts.extend(entries[range].iter().copied().map(Part::Entry)),
             }
         }
-        Some(encode_value(&parts))
+        let delta = encode_value(&parts);
+        Some(if delta.len() <= MAX_DELTA_BYTES { delta } else { encode_value(&Vec::<Part>::new()) })
     }
 
     /// Returns the tree that the untrusted `delta` makes of this one, if that is the `expected` tree.
@@ -148,6 +152,14 @@ mod tests {
             let sizes = (delta.len(), tree.index.len());
             assert!(sizes.0 * 100 <= sizes.1 * max_percent, "{sizes:?}");
         }
+    }
+
+    #[test]
+    fn a_delta_above_the_limit_is_empty_and_gives_no_tree() {
+        let (base, tree) = (create_tree(0..300), create_tree(1_000..21_000));
+        let delta = tree.encode_delta(&base.list_block_hashes()).unwrap();
+        assert!(tree.index.len() > MAX_DELTA_BYTES && delta.len() < 16, "{}", delta.len());
+        assert!(base.apply_delta(&delta, tree.get_reference()).is_none());
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::disk::{FILE_TIMEOUT, run_blocking, run_file_operation, start_file_ope
 use crate::host::Host;
 use crate::transfer::messages::Request;
 
-/// A delta is one frame, and about as large as its index at worst.
+/// Bounds the request, which has the hashes of the blocks, and the memory for applying a delta.
 const MAX_INDEX_BYTES: u64 = MAX_FRAME_BYTES as u64 / 2;
 
 impl ContentSource {
