@@ -121,6 +121,8 @@ impl GuardedBackend {
         let mut content = self.settle_content(failed.map(Content::get_observed_revision)).await?;
         content.earlier_answer_times =
             failed.and_then(|it| it.contact.lock().unwrap().get_answer_times());
+        content.earlier_loss_revision =
+            failed.filter(|it| it.get_loss_time().is_some()).map(Content::get_loss_revision);
         if content.get_loss_time().is_some()
             && let (Outcome::Read(Some(mut marker)), _) =
                 self.execute_unguarded(Transaction::create_read(COMPLETION_KEY)).await?

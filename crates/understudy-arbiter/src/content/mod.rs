@@ -82,6 +82,8 @@ pub(crate) struct Content {
     contact: Mutex<Contact>,
     /// The start and the end of the contact with the content that this client has used before.
     earlier_answer_times: Option<(WallTime, WallTime)>,
+    /// The loss revision of that content, if it began with a data loss.
+    earlier_loss_revision: Option<Revision>,
     /// The marker, and when this client learned of it, unless that was before its first request.
     completion: OnceLock<(CompletionRecord, Option<Instant>)>,
     /// What the recovery waits for, according to this client.
@@ -103,6 +105,7 @@ impl Content {
             loaded_at: Instant::now(),
             contact: Mutex::default(),
             earlier_answer_times: None,
+            earlier_loss_revision: None,
             completion: OnceLock::new(),
             pending_work: Mutex::default(),
         }
@@ -111,6 +114,11 @@ impl Content {
     /// Returns when the lost content first and last answered this client.
     pub(crate) fn get_earlier_answer_times(&self) -> Option<(WallTime, WallTime)> {
         self.earlier_answer_times
+    }
+
+    /// Returns the loss revision of the lost content, if that began with a data loss too.
+    pub(crate) fn get_earlier_loss_revision(&self) -> Option<Revision> {
+        self.earlier_loss_revision
     }
 
     /// Returns the time since this client has learned of this content.

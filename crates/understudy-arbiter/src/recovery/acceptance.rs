@@ -9,6 +9,7 @@ use understudy_protocol::time::WallTime;
 use super::{read_reports, read_roster};
 use crate::client::{Arbiter, Versioned};
 use crate::error::ArbiterError;
+use crate::shards::split_revision;
 use crate::store::{Call, Queue};
 
 /// A host whose last answer before a loss precedes that of another by more than this was cut off. An agent gets
@@ -186,8 +187,14 @@ impl Arbiter {
         if running_names.clone().any(|name| roster.unreporting_names.contains(name)) {
             return Ok(None);
         }
+        // A record from before an earlier loss was already unverified while the lost content answered. Those answers
+        // are no evidence, and the hosts that were removed in that content are in no roster.
+        let offered_revision = split_revision(stored.value.offered_revision).1;
+        let member_reports = running_names
+            .filter_map(|name| reports.get(name))
+            .filter(|report| report.earlier_loss_revision.is_none_or(|it| offered_revision > it));
         // A replaced member reads its record once it stops hearing the others, so a later record is not much older.
-        let answered_at = running_names.filter_map(|name| reports.get(name)?.last_answer_at).max();
+        let answered_at = member_reports.filter_map(|report| report.last_answer_at).max();
         let is_near_or_later = |time| answered_at.is_none_or(|it| it - time <= MAX_ANSWER_LAG);
         let removed_names =
             removal_times.iter().filter(|it| is_near_or_later(*it.1)).map(|it| it.0);

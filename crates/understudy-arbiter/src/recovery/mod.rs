@@ -53,6 +53,9 @@ struct Report {
     first_answer_at: Option<WallTime>,
     /// When it last did.
     last_answer_at: Option<WallTime>,
+    /// The revision with which the lost content began, if that followed a data loss too.
+    #[serde(default)]
+    earlier_loss_revision: Option<Revision>,
 }
 
 impl StoredRecord for Report {
@@ -193,7 +196,8 @@ impl Recovery {
     /// Stores that the shard has every match of which the host `name` has a replica or results.
     pub async fn write_report(&self, name: &str) -> Result<(), ArbiterError> {
         let (first_answer_at, last_answer_at) = self.content.get_earlier_answer_times().unzip();
-        let report = Report { first_answer_at, last_answer_at };
+        let earlier_loss_revision = self.content.get_earlier_loss_revision();
+        let report = Report { first_answer_at, last_answer_at, earlier_loss_revision };
         let put = Transaction::create_put(&Report::format_key(name), report.encode_record());
         self.execute_write(put).await.map(drop)
     }

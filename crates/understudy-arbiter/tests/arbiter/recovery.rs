@@ -298,7 +298,7 @@ async fn beside_two_dead_hosts_a_match_continues_only_by_the_choice_of_an_operat
 
 #[tokio::test]
 async fn beside_one_dead_host_a_match_is_uncertain_if_another_host_has_restarted() {
-    let run_case = async |is_restarted: bool| {
+    let run_case = async |is_restarted: bool, policy| {
         let mut shard = start_member().await;
         let config = shard.get_config();
         let mut other = connect_agent(&config, "c").await;
@@ -322,14 +322,57 @@ async fn beside_one_dead_host_a_match_is_uncertain_if_another_host_has_restarted
         }
         wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
         let stored = read_match(&member, "duel").await.unwrap();
-        retry_call(|| member.accept_unverified_record(stored.clone(), UncertainMatchPolicy::Keep))
-            .await
+        retry_call(|| member.accept_unverified_record(stored.clone(), policy)).await
     };
-    let results = tokio::join!(run_case(false), run_case(true));
+    let results = tokio::join!(
+        run_case(false, UncertainMatchPolicy::Keep),
+        run_case(false, UncertainMatchPolicy::Lose),
+        run_case(true, UncertainMatchPolicy::Keep)
+    );
     assert!(
-        matches!(results, (Acceptance::Continues(_), Acceptance::Uncertain { .. })),
+        matches!(
+            results,
+            (Acceptance::Continues(_), Acceptance::Continues(_), Acceptance::Uncertain { .. })
+        ),
         "{results:?}"
     );
+}
+
+#[tokio::test]
+async fn after_a_second_loss_a_match_is_uncertain_unless_its_record_was_verified_in_between() {
+    let (mut shards, member) = start_shards(1).await;
+    let stale = store_match(&member, &create_match("stale", 1, 0)).await;
+    shards[0].replace_data(None).await.unwrap();
+    detect_loss(&member, 0).await;
+    let current = store_match(&member, &create_match("current", 2, 0)).await;
+    shards[0].replace_data(None).await.unwrap();
+
+    // The hosts that died at the first loss were removed, so the roster lacks them.
+    let recovery = detect_loss(&member, 0).await;
+    let (names, no_names) = (BTreeSet::from(["a".to_owned()]), BTreeSet::new());
+    retry_call(|| recovery.add_hosts(&names, &no_names)).await;
+    let liveness = HostLiveness { agent: stale.value.primary.host.agent, load: Default::default() };
+    retry_call(|| member.put_record("a", &liveness)).await;
+    for Versioned { value, revision } in [stale, current] {
+        let offer = MatchRecord { is_unverified: true, offered_revision: revision, ..value };
+        restore_record(&member, revision, &offer).await;
+    }
+    retry_call(|| recovery.write_report("a")).await;
+    wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
+    let accept_match = async |name, policy| {
+        let stored = read_match(&member, name).await.unwrap();
+        retry_call(|| member.accept_unverified_record(stored.clone(), policy)).await
+    };
+    for policy in [UncertainMatchPolicy::Keep, UncertainMatchPolicy::ContinueConnected] {
+        let acceptance = accept_match("stale", policy).await;
+        assert_eq!(acceptance, Acceptance::Uncertain { was_connected: false }, "{policy:?}");
+    }
+    for (name, policy) in
+        [("current", UncertainMatchPolicy::Keep), ("stale", UncertainMatchPolicy::Continue)]
+    {
+        let acceptance = accept_match(name, policy).await;
+        assert!(matches!(acceptance, Acceptance::Continues(_)), "{name}: {acceptance:?}");
+    }
 }
 
 #[tokio::test]
