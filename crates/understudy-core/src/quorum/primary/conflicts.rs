@@ -43,7 +43,7 @@ impl Primary {
     }
 
     pub fn needs_probe_step(&self, state: &ReplicaState) -> bool {
-        self.probe_step > Some(state.log.get_end().step) && !self.has_stalled_predecessor
+        self.probe_step > Some(state.log.get_end().step)
     }
 
     /// Returns whether the process of a member conflicts with the local one, or may do so unknown to this primary.
@@ -62,9 +62,8 @@ impl Primary {
         if let Some(process) = state.process.as_mut().filter(|_| self.is_process_contested()) {
             let is_awaited = self.probe_step > Some(process.get_executed_step())
                 || state.timers.has_expired(Timer::LateStep, now);
-            process.is_stalled =
-                (is_awaited && !process.is_idle() && !self.has_stalled_predecessor)
-                    || environment.get_host_report().is_process_blocked;
+            process.is_stalled = (is_awaited && !process.is_idle())
+                || environment.get_host_report().is_process_blocked;
         }
     }
 

@@ -113,9 +113,6 @@ pub(super) struct Primary {
     blocked_since: Option<HostTime>,
     /// The step that the local process must finish before the log may discard the only other process.
     probe_step: Option<Step>,
-    /// Whether it has taken over from a stalled process. It then waits for no step, or two members whose steps are
-    /// long would keep deposing each other.
-    has_stalled_predecessor: bool,
     /// Since when too few members have been available for a commit, and the arbiter for a change.
     frozen_since: Option<HostTime>,
     /// Since when a member has reproduced the binding digest entry, while the local process has yet to reach it.
@@ -194,7 +191,6 @@ impl Primary {
             slowness: SlownessMonitor::new(state.settings.failure_timeout, random_share),
             blocked_since: None,
             probe_step: None,
-            has_stalled_predecessor: sealed_members.iter().any(|it| it.reply.is_process_stalled),
             frozen_since: None,
             overtaken_since: None,
             hand_over: None,
