@@ -58,6 +58,14 @@ fn a_background_job_of_large_syscalls_delays_no_tick() {
     check_jobs_in_c(&["read 200", "random 200", "map 500"], Duration::ZERO);
 }
 
+/// Checks all but the gap for the jobs of the two tests above, whose failures `scripts/test` ignores (TT1).
+#[test]
+fn background_jobs_give_their_native_results_and_replay() {
+    for job in ["sort 150", "sum 3000", "copy 300", "read 200", "random 200", "map 500"] {
+        check_background_job(&format!("background_job.c {job}"), Duration::ZERO);
+    }
+}
+
 #[test]
 fn a_background_job_of_scans_or_single_steps_delays_no_tick() {
     check_jobs_in_c(&["scan 3000", "flags 100000"], Duration::ZERO);
