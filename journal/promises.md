@@ -151,4 +151,4 @@ The known bugs of `2517e9da` that these pages do not name are not thereby fixed.
 | CLASH14 | Use etcd 3.5.33 or later | The newest tested release is 3.5.30 | `arbiter.md` |
 | CLASH15 | The table of scopes lets `read-only` read the status page | The page lists scoped tokens, which no scope's row names | `api.md`; `operations.md` |
 
-`operations.md` also has a leftover half sentence in "Maintenance", which begins "the moves would otherwise".
+The manual no longer has these, except CLASH9 and CLASH14. No build of etcd 3.5.33 was available, and `arbiter.md` says how its rows were tested.
