@@ -15,6 +15,9 @@ const MAX_WAKE_UP_LATENCY: Duration = Duration::from_millis(1);
 /// The wall clock corrects its error by one part in this many of the elapsed guest time.
 const WALL_SLEW_DIVISOR: u64 = 50;
 
+/// The lag through computation beyond which the wall clock jumps, as it would have run on during that computation.
+const MAX_COMPUTATION_LAG_NANOSECONDS: u64 = 1_000_000_000;
+
 /// The wall clock keeps a lead of up to this. Following the noise of its samples back would make a relative
 /// timeout end early on that clock.
 const WALL_LEAD_TOLERANCE: Duration = Duration::from_micros(20);
@@ -156,7 +159,9 @@ impl MatchClock {
         let unslewed = (self.latest.wall_time + elapsed).0;
         let max_slew = (time.0 - self.latest.time.0) / WALL_SLEW_DIVISOR;
         let actual = wall_time.0.saturating_sub(now.0.saturating_sub(self.anchor.0));
-        let recovered = self.computation_lag_nanoseconds.min(time.0 - self.latest.time.0);
+        let lag = self.computation_lag_nanoseconds;
+        let recovered = (lag.min(time.0 - self.latest.time.0))
+            .max(lag.saturating_sub(MAX_COMPUTATION_LAG_NANOSECONDS));
         let is_ahead = WallTime(unslewed) - WallTime(actual) > WALL_LEAD_TOLERANCE;
         let earliest = if is_ahead { unslewed - max_slew } else { unslewed };
         let wall_time =
@@ -281,21 +286,16 @@ mod tests {
         assert_eq!((header.time, header.wall_time), (INITIAL_TIME, WALL_START));
     }
 
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "ZC5: the wall clock lags")]
-        fn slow_ticks_that_take_most_of_the_time_leave_a_bounded_lag_in_the_wall_clock() {
-            let mut clock = MatchClock::new(HostTime(0), WALL_START);
-            let (mut elapsed, mut timer) = (Duration::ZERO, INITIAL_TIME);
-            for tick_index in 0..600 {
-                let cpu_time = Duration::from_millis(if tick_index % 10 == 0 { 600 } else { 0 });
-                clock.record_computation(cpu_time.as_nanos() as u64);
-                (elapsed, timer) = (elapsed + cpu_time + TICK, timer + TICK);
-                let lag = WALL_START + elapsed - sample_at(&mut clock, elapsed, timer).wall_time;
-                assert!(lag < Duration::from_secs(2), "ZC5: the wall clock lags by {lag:?}");
-            }
+    #[test]
+    fn slow_ticks_that_take_most_of_the_time_leave_a_bounded_lag_in_the_wall_clock() {
+        let mut clock = MatchClock::new(HostTime(0), WALL_START);
+        let (mut elapsed, mut timer) = (Duration::ZERO, INITIAL_TIME);
+        for tick_index in 0..600 {
+            let cpu_time = Duration::from_millis(if tick_index % 10 == 0 { 600 } else { 0 });
+            clock.record_computation(cpu_time.as_nanos() as u64);
+            (elapsed, timer) = (elapsed + cpu_time + TICK, timer + TICK);
+            let lag = WALL_START + elapsed - sample_at(&mut clock, elapsed, timer).wall_time;
+            assert!(lag < Duration::from_secs(2), "the wall clock lags by {lag:?}");
         }
     }
 }
