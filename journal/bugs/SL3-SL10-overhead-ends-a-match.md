@@ -24,7 +24,16 @@ which covers the workers of a tick too. Excluding every sender of updates was re
 | With `pushf`, and a division of all counters each time | 2.7 times |
 | With `lahf`, and the instruction's own counter first | 1.5 to 1.9 times |
 
-**Limit.** The hang timeout counts translated CPU time. A thread for which the tick waits, and which makes no syscall for over 20 native seconds, can still reach it.
+**The rest of SL10.** The hang timeout still counted translated CPU time, so 20 native seconds without a syscall could reach it. On machine version 5 a third of that time counts, since the largest measured slowdown is 2.8.
+A hung translated thread therefore ends its match after 180 s instead of 60 s. `assert_hung` now also requires that the abort is not early.
+
+| Rejected | Reason |
+|---|---|
+| Estimate the native time from the samples of the CPU timer that hit copied instructions | It misses the overhead in caches and predictors, and a loop of one jump has no such instruction |
+| Count branches instead of time | A loop with megabytes of straight code would never be a hang |
+| Let the thread run natively once it reaches the timeout | A preemption in each second, and a copy of every follower after each |
+
+A loop of single-stepped instructions, or hot code beyond [the largest cache](SL4-SL6-PR4-cliffs-of-the-translator.md), is slower than that factor allows for.
 
 **Tests.** `a_long_idle_spin_is_no_hang_while_a_thread_waits_for_inputs`, `a_job_is_no_hang_while_a_tick_that_never_blocks_sends_updates`, `an_endless_computation_without_a_tick_is_a_hang`.
 `check_short_repetitions` in `unusual_instructions.c` and the fixture `machine_4/slices` check the counts. Only the case measures the speed.

@@ -14,11 +14,11 @@ The case of SL8 already passed through the priority of tick threads, but with ga
 
 **Cost.** A scan runs one element for each iteration of a loop, and so loses the fast `rep cmpsb` of recent CPUs. That was not measured. A scan with a segment prefix or 32-bit addresses is still not counted.
 
-## SL7 is open
+## SL7 stayed open
 
 A slice of 2^18 branches that each touch a new page takes 300 ms. Faults differ between replicas, so they can only lower a later count, and the first slice is the long one.
 New threads could start at 2^12 branches and grow fourfold, with a step for each measurement. That was not built: a server that starts threads in each tick would pay four steps and four preemptions for each,
-and a worker with a calibrated count would still stall. `a_background_job_of_page_faults_delays_no_tick` is expected to fail.
+and a worker with a calibrated count would still stall. [A ramp](SL7-slices-of-page-faults.md) has since been built.
 
 ## A slice ran one large syscall too many
 

@@ -1,13 +1,20 @@
-# TT1: two tests of tick gaps depend on other load
+# TT1: two tests of tick gaps depended on other load
 
-**Open. Found by** a run of all tests on `9248d1f7`, in the minute in which a build of the workspace began beside it.
+**Found by** a run of all tests on `9248d1f7`, in the minute in which a build of the workspace began beside it.
 
-**Symptom.** `a_background_job_delays_no_tick` had a gap of 46 ms, and `a_background_job_of_large_syscalls_delays_no_tick` one of 47 ms. The limit is 45 ms.
+**Symptom.** `a_background_job_delays_no_tick` had a gap of 46 ms, and `a_background_job_of_large_syscalls_delays_no_tick` one of 47 ms. The limit was 45 ms.
+Beside six processes that fill and unmap memory on other cores, the pair failed in 2 of 4 runs. For a while both ran in a profile whose result was only printed.
 
-**Cause.** The clock of the match follows the real CPU time of a slice, which grows under other load; I infer the memory bus. A real match has the same exposure. Beside six processes that fill and unmap memory on other cores, the pair failed in 2 of 4 runs.
-On the cores of those processes, a gap reached 53 ms. Without them, three runs had 33 to 37 ms, at a similar load of other tests.
+**Causes.** The product and the tests each had a fault.
 
-**State.** Both tests run unchanged in the profile `timing`, and do not change the exit code of `scripts/test`. A second reader noted that this also ignored their checks of results and replay, so `background_jobs_give_their_native_results_and_replay` repeats those and gates.
-The gap check of [an earlier fix](SL7-SL9-CR9-length-and-order-of-slices.md), which followed a failure of the second test under load, no longer gates. The tests of scans and of a warmed worker have the same limit and exposure, and still gate.
+- The jobs `copy` and `map` fault pages in, and began with slices that were not calibrated, several in one step. The time of those grew with the stalls of memory, as in [SL7](SL7-slices-of-page-faults.md), whose ramp covers it.
+- The tests asserted CPU time. No rule bounds that on a shared machine, since any one slice can meet a stall.
 
-**Not tried.** Assert the counts at which slices end, and leave the gaps to the benchmark `time_slices`.
+**Tests.** They keep their names and jobs, gate again, and run in virtual time, so that each run has the same counts. The tests of scans and of a warmed worker had the same exposure, and changed alike.
+
+| A gap follows from | Asserted |
+|---|---|
+| The slices for which a tick waits | Every gap is at most 38 ms on a clock on which a slice takes 4 ms, twice its nominal time |
+| The work in one slice | A bound on its bytes for each job, which the server reports after every slice |
+
+`background_jobs_give_their_native_results_and_replay` runs the same jobs with measured slices. The benchmark `time_slices` has them too, and fails if the median of the longest gaps exceeds 45 ms and the native one.

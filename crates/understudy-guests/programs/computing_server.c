@@ -16,9 +16,10 @@ static void run_job(long round_count) {
 
 static void *save_world(void *) {
     CHECK(pthread_setname_np(pthread_self(), "saver") == 0);
-    // It has too few branches to be divided into time slices.
+    // The loop begins a time slice, and has too few branches for the shortest one.
+    CHECK(usleep(1000) == 0);
     uint64_t state = 1;
-    for (long index = 0; index < 110000; index++) __asm__ volatile(".rept 2000\nimul %0, %0\n.endr" : "+r"(state));
+    for (long index = 0; index < 400; index++) __asm__ volatile(".rept 550000\nimul %0, %0\n.endr" : "+r"(state));
     pause();
     return NULL;
 }

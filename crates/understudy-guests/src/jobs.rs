@@ -13,10 +13,15 @@ use crate::build::{build_package, build_program};
 /// The time after which a tick thread with short runs is native, with a margin.
 pub const WARM_UP_TIME: Duration = Duration::from_secs(12);
 
-/// The jobs of the benchmarks, each of which takes about 2 s natively.
-pub const BENCHMARK_JOBS: [&str; 9] = [
+/// The jobs of the benchmarks, most of which take about 2 s natively.
+pub const BENCHMARK_JOBS: [&str; 14] = [
     "background_job.c sort 900",
     "background_job.c sum 15000",
+    "background_job.c copy 500",
+    "background_job.c read 1000",
+    "background_job.c random 1000",
+    "background_job.c map 3000",
+    "background_job.c table 100000",
     "background_job.cpp 500",
     "background_job.py 2500",
     "background_job.go 200",

@@ -42,6 +42,8 @@ pub struct Executor<'a> {
     pub was_preempted: bool,
     /// The time slices that threads have used up in the step. The clocks lack most of their time.
     pub slice_count: u64,
+    /// Whether one of them must be measured before its thread gets the next.
+    pub needs_calibration: bool,
     /// Whether the step has an update for a player.
     pub has_update: bool,
     /// Whether it has counted as a tick.
@@ -83,6 +85,7 @@ impl<'a> Executor<'a> {
             file_request: None,
             was_preempted: false,
             slice_count: 0,
+            needs_calibration: false,
             has_update: false,
             has_tick: false,
             is_background: true,

@@ -21,6 +21,7 @@ mod processes;
 mod run;
 mod sandbox;
 mod signals;
+mod slice_length;
 mod slices;
 mod snapshot;
 mod spin;

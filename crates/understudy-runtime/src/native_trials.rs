@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use understudy_protocol::time::GuestTime;
 
-use crate::slices::SLICE_NANOSECONDS;
+use crate::slice_length::SLICE_NANOSECONDS;
 
 /// The ticks that show how many slices one needs. At least half of them must use up a slice.
 const WINDOW_TICK_COUNT: u32 = 8;

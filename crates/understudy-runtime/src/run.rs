@@ -15,6 +15,7 @@ use crate::loader::{vdso, vsyscall};
 use crate::memory::{AddressSpace, Protection};
 use crate::spin::{self, Probe};
 use crate::threads::{Thread, Wait, WaitKind};
+use crate::translator::Translator;
 
 const TICKS_PER_SECOND: u64 = 1_000_000_000 / TICK_INTERVAL.as_nanos() as u64;
 
@@ -214,7 +215,7 @@ impl Executor<'_> {
         let mut run_time = RunTime { first_tick: None, next_probe_tick_count: 1 };
         let mut emulation_count = 0;
         loop {
-            if let Err(reason) = check_resident_memory(self.memory) {
+            if let Err(reason) = check_resident_memory(self.memory, self.translator) {
                 return Stop::Aborted(reason);
             }
             let Thread { context, slices, .. } = self.task.threads.get_current_mut();
@@ -283,8 +284,10 @@ impl Executor<'_> {
         let tick_count =
             cpu::get_tick_count() - *run_time.first_tick.get_or_insert(cpu::get_tick_count());
         let preempted_seconds = u64::from(self.task.threads.get_current().preemption_count);
+        let hang_tick_count =
+            if is_translated { self.discount_translation(tick_count) } else { tick_count };
         if let Err(reason) =
-            self.check_hang_timeout(tick_count / TICKS_PER_SECOND + preempted_seconds)
+            self.check_hang_timeout(hang_tick_count / TICKS_PER_SECOND + preempted_seconds)
         {
             return Some(Stop::Aborted(reason));
         }
@@ -475,11 +478,12 @@ fn select_probe_length(thread: &Thread, memory: &AddressSpace, tick_count: u64) 
 }
 
 /// Bounds the memory of sparse regions, which the address space does not count.
-fn check_resident_memory(memory: &AddressSpace) -> Result<(), String> {
+fn check_resident_memory(memory: &AddressSpace, translator: &mut Translator) -> Result<(), String> {
     static NEXT_CHECK_TICK: AtomicU64 = AtomicU64::new(MEMORY_CHECK_TICK_COUNT);
     let tick = cpu::get_tick_count();
     if tick >= NEXT_CHECK_TICK.load(Relaxed) {
         NEXT_CHECK_TICK.store(tick + MEMORY_CHECK_TICK_COUNT, Relaxed);
+        translator.release_borrowed_memory(memory);
         memory.check_resident_memory()?;
     }
     Ok(())

@@ -13,16 +13,11 @@ use crate::clock::{ClockKind, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
 use crate::native_trials::NativeTrial;
 use crate::run::Stop;
+use crate::slice_length::{SLICE_NANOSECONDS, SliceLength};
 use crate::spin::{PollingStates, ProbeBackoff};
 use crate::threads::Preemption;
 use crate::tick_threads::{TickHistory, WakeOrigin};
 
-/// The CPU time for which the primary calibrates the count of each thread.
-pub const SLICE_NANOSECONDS: u64 = 2_000_000;
-/// The bounds of that count, and its first value. A branch of ordinary code stands for 1 to 30 ns.
-const MIN_BRANCH_COUNT: u32 = 1 << 14;
-const MAX_BRANCH_COUNT: u32 = 1 << 19;
-const INITIAL_BRANCH_COUNT: u32 = 1 << 18;
 /// The virtual cost of a slice, which is less than its real one. The next record brings the rest.
 const SLICE_COST_NANOSECONDS: u64 = 250_000;
 /// The bound on a part of the slice of a thread that has polled under a lock.
@@ -34,6 +29,8 @@ const SYSCALL_BRANCH_COUNT: u64 = 64;
 const SYSCALL_BYTES_PER_BRANCH: u64 = 8;
 /// The bound on the counted bytes of a freed range. A larger one may be mostly untouched, as the stack of a thread is.
 const MAX_FREED_BYTES: u64 = 512 << 10;
+/// A mapping of this size restarts the ramps of all threads, since any of them may fill it. A stack has 8 MiB.
+const LARGE_MAPPING_BYTES: u64 = 16 << 20;
 /// A slice that would pass the next timer is shortened, but not below this time.
 const MIN_SLICE_NANOSECONDS: u64 = SLICE_NANOSECONDS / 4;
 
@@ -51,8 +48,24 @@ const MAX_BACKOFF_COUNT: u32 = 4;
 /// The CPU time of a native run after which its thread is translated again, unless its usual ticks take half as long.
 const LONG_RUN_NANOSECONDS: u64 = 50_000_000;
 
+/// Translated code takes up to this many times its native CPU time, and only the latter counts as a hang.
+const MAX_TRANSLATION_SLOWDOWN: u64 = 3;
+
 /// A thread that has blocked within this many of the latest ticks is no idle spinner.
 const RECENT_TICK_COUNT: u64 = 64;
+
+/// What follows from the end of a slice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum SliceKind {
+    /// The tick waits for it, or the machine has version 4.
+    Foreground,
+    /// A later slice of a background run.
+    Background,
+    /// The first slice of a background run, whose count may be for other work. It ends the step.
+    First,
+    /// A short slice of a background run. It ends the step, and does not make its thread busy.
+    Ramp,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ThreadSlices {
@@ -65,8 +78,8 @@ pub struct ThreadSlices {
     short_run_count: u32,
     first_short_run_time: GuestTime,
     backoff_count: u32,
-    /// The mean count of a slice.
-    branch_count: u32,
+    length: SliceLength,
+    kind: SliceKind,
     /// The rest of the current part of the slice, if one has begun, and the count of its later parts.
     pub remaining_count: Option<u64>,
     deferred_count: u32,
@@ -74,8 +87,8 @@ pub struct ThreadSlices {
     granted_count: u32,
     /// Whether the end of the slice has been probed for a spin. A probe that meets a syscall lets the thread run on.
     has_probed: bool,
-    /// Whether a syscall has used up the slice. A probe would then probably run on through the next one.
-    is_ended_by_syscall: bool,
+    /// The count by which a syscall has exceeded the slice. A probe would then probably run on through the next one.
+    excess_count: u64,
     pub probe_backoff: ProbeBackoff,
     pub polling_states: PollingStates,
     /// The slices since the last syscall or spin.
@@ -96,12 +109,13 @@ impl ThreadSlices {
             short_run_count: 0,
             first_short_run_time: GuestTime(0),
             backoff_count: 0,
-            branch_count: INITIAL_BRANCH_COUNT,
+            length: SliceLength::default(),
+            kind: SliceKind::Foreground,
             remaining_count: None,
             deferred_count: 0,
             granted_count: 0,
             has_probed: false,
-            is_ended_by_syscall: false,
+            excess_count: 0,
             probe_backoff: ProbeBackoff::default(),
             polling_states: PollingStates::default(),
             slice_count: 0,
@@ -143,10 +157,33 @@ impl ThreadSlices {
 
     /// Returns the part of its slice that the thread has used, in nominal nanoseconds.
     pub fn get_used_nanoseconds(&self) -> u64 {
+        self.get_used_count() * SLICE_NANOSECONDS / u64::from(self.length.get_branch_count())
+    }
+
+    /// Returns the branches of its slice that the thread has used.
+    fn get_used_count(&self) -> u64 {
         let Some(count) = self.remaining_count else { return 0 };
-        let used_count =
-            u64::from(self.granted_count).saturating_sub(count + u64::from(self.deferred_count));
-        used_count * SLICE_NANOSECONDS / u64::from(self.branch_count)
+        u64::from(self.granted_count).saturating_sub(count + u64::from(self.deferred_count))
+    }
+
+    /// Returns the virtual cost of the slice.
+    fn get_cost_nanoseconds(&self) -> u64 {
+        match self.kind {
+            SliceKind::Ramp => SLICE_COST_NANOSECONDS.min(self.granted_count.into()),
+            _ => SLICE_COST_NANOSECONDS,
+        }
+    }
+
+    /// Shortens the rest of the slice to that of a ramp.
+    fn shorten_to_ramp(&mut self) {
+        let used_count = self.get_used_count() as u32;
+        if self.kind != SliceKind::Foreground
+            && self.remaining_count.is_some()
+            && let Some(count) = self.length.find_ramp_count(self.granted_count - used_count)
+        {
+            (self.remaining_count, self.deferred_count) = (Some(count.into()), 0);
+            (self.kind, self.granted_count) = (SliceKind::Ramp, used_count + count);
+        }
     }
 
     /// Translates the thread for the longest period, after a preemption that no other replica reproduces.
@@ -158,6 +195,7 @@ impl ThreadSlices {
 
     /// Records that the thread blocks at `now`.
     pub fn record_block(&mut self, now: GuestTime) {
+        self.length.record_block(self.get_used_count());
         (self.remaining_count, self.polling_states) = Default::default();
         if self.has_short_runs || self.trial.is_running() {
             return;
@@ -172,15 +210,6 @@ impl ThreadSlices {
     }
 }
 
-/// Returns the count that replaces `branch_count`, if a slice of `used_count` branches has taken `nanoseconds`.
-fn calibrate_count(branch_count: u32, used_count: u64, nanoseconds: u64) -> Option<u32> {
-    // One slice may mostly have translated code or faulted pages in.
-    let count = (used_count * SLICE_NANOSECONDS / nanoseconds.max(1))
-        .clamp((branch_count / 4).into(), 2 * u64::from(branch_count))
-        .clamp(MIN_BRANCH_COUNT.into(), MAX_BRANCH_COUNT.into()) as u32;
-    (count.abs_diff(branch_count) >= branch_count / 4).then_some(count)
-}
-
 /// Returns the bytes that the syscall `number` with `result` has copied or freed.
 fn count_bytes(number: u32, arguments: [u64; 6], result: u64) -> u64 {
     use syscalls::Sysno::{self, *};
@@ -192,6 +221,17 @@ fn count_bytes(number: u32, arguments: [u64; 6], result: u64) -> u64 {
         ) => result,
         // These also stand for the page faults that have filled the range.
         Some(munmap | madvise) => arguments[1].min(MAX_FREED_BYTES),
+        _ => 0,
+    }
+}
+
+/// Returns the bytes in which the syscall `number` with `result` may have left pages that are not resident.
+fn count_new_bytes(number: u32, arguments: [u64; 6], result: u64) -> u64 {
+    match number.into() {
+        _ if (result as i64) < 0 => 0,
+        libc::SYS_mmap | libc::SYS_mprotect if arguments[2] != 0 => arguments[1],
+        libc::SYS_madvise if arguments[2] as i32 == libc::MADV_DONTNEED => arguments[1],
+        libc::SYS_mremap => arguments[2].saturating_sub(arguments[1]),
         _ => 0,
     }
 }
@@ -224,6 +264,8 @@ impl Executor<'_> {
         }
         if slices.remaining_count.is_none() {
             self.begin_slice(preemption);
+        } else if slices.kind != SliceKind::Foreground && !self.profiler.is_measuring_slice() {
+            self.profiler.begin_slice(Some(slices.get_used_count()));
         }
         true
     }
@@ -256,21 +298,35 @@ impl Executor<'_> {
         if self.has_legacy_slices() {
             return;
         }
+        if count_new_bytes(number, arguments, result) >= LARGE_MAPPING_BYTES {
+            self.restart_ramps();
+        }
         let slices = &mut self.task.threads.get_current_mut().slices;
         let Some(remaining_count) = &mut slices.remaining_count else { return };
         let count = SYSCALL_BRANCH_COUNT
             + count_bytes(number, arguments, result) / SYSCALL_BYTES_PER_BRANCH;
         let excess = count.saturating_sub(*remaining_count);
         *remaining_count -= count - excess;
+        slices.excess_count += excess.saturating_sub(slices.deferred_count.into());
         slices.deferred_count = u64::from(slices.deferred_count).saturating_sub(excess) as u32;
-        slices.is_ended_by_syscall = excess > 0 && slices.deferred_count == 0;
+    }
+
+    #[cold]
+    fn restart_ramps(&mut self) {
+        for thread in self.task.threads.iterate_threads_mut() {
+            thread.slices.length.restart_ramp();
+            thread.slices.shorten_to_ramp();
+        }
+        // The earlier branches of the current slice say nothing about the new pages.
+        self.profiler.begin_slice(None);
     }
 
     /// Gives the current thread a new slice. Its jitter keeps slices from always ending under one lock.
     fn begin_slice(&mut self, preemption: Option<Preemption>) {
         let next_timer = self.next_timer.filter(|_| !self.has_legacy_slices());
+        let is_background = !self.has_legacy_slices() && self.may_delay_tick();
         let (thread, random) = (self.task.threads.get_current_mut(), self.task.random.next_u32());
-        let branch_count = thread.slices.branch_count;
+        let branch_count = thread.slices.length.get_branch_count();
         let mut count = branch_count - branch_count / 8 + random % (branch_count / 4);
         let is_continued = preemption == Some(Preemption::SliceEnd);
         if let Some(timer) = next_timer.filter(|_| is_continued) {
@@ -279,10 +335,16 @@ impl Executor<'_> {
             count = (u64::from(count) * nanoseconds / SLICE_NANOSECONDS) as u32;
         }
         let slices = &mut thread.slices;
-        (slices.granted_count, slices.deferred_count, slices.has_probed) = (count, count, false);
-        slices.is_ended_by_syscall = false;
+        (slices.kind, count) = match slices.length.find_ramp_count(count) {
+            _ if !is_background => (SliceKind::Foreground, count),
+            Some(ramp_count) => (SliceKind::Ramp, ramp_count - random % (ramp_count / 8)),
+            None if is_continued => (SliceKind::Background, count),
+            None => (SliceKind::First, count),
+        };
+        (slices.granted_count, slices.deferred_count) = (count, count);
+        (slices.has_probed, slices.excess_count) = (false, 0);
         self.continue_slice();
-        self.profiler.begin_slice(is_continued.then_some(count));
+        self.profiler.begin_slice((is_continued || is_background).then_some(0));
     }
 
     /// Handles a count of 0. Returns `None` if the current thread runs on, since only a part of its slice has ended.
@@ -297,7 +359,7 @@ impl Executor<'_> {
         if thread.slices.polling_states.contains_state(&thread.context.registers) {
             return Some(Stop::Polling);
         }
-        if thread.slices.is_ended_by_syscall {
+        if thread.slices.excess_count > 0 {
             return Some(Stop::SliceEnd);
         }
         if has_slice_ended {
@@ -322,8 +384,9 @@ impl Executor<'_> {
 
     /// Switches away from the current thread, which has used up its slice.
     pub fn end_slice(&mut self) {
-        self.task.clock.add_cost(SLICE_COST_NANOSECONDS);
-        self.task.computation.allow_lead(SLICE_COST_NANOSECONDS);
+        let cost = self.task.threads.get_current().slices.get_cost_nanoseconds();
+        self.task.clock.add_cost(cost);
+        self.task.computation.allow_lead(cost);
         self.translator.record_use();
         let is_legacy = self.has_legacy_slices();
         let is_background = !is_legacy && self.is_background_thread();
@@ -340,9 +403,14 @@ impl Executor<'_> {
         if !is_lone_tick || slices.has_short_runs {
             slices.record_delaying_slice();
         }
-        self.slice_update.branch_count = (self.profiler.end_slice())
-            .and_then(|(count, time)| calibrate_count(slices.branch_count, count.into(), time))
-            .map(|count| (id, count));
+        let (kind, used_count) =
+            (slices.kind, u64::from(slices.granted_count) + slices.excess_count);
+        self.slice_update.branch_count = (self.profiler.end_slice(used_count))
+            .and_then(|it| slices.length.calibrate_count(it, kind != SliceKind::Foreground))
+            .map(|count| (id, count))
+            .or(self.slice_update.branch_count);
+        slices.length.record_used_slice();
+        self.needs_calibration |= matches!(kind, SliceKind::First | SliceKind::Ramp);
 
         if is_background || self.has_hang_restarted() {
             let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(id));
@@ -353,8 +421,8 @@ impl Executor<'_> {
         if let Err(reason) = self.check_hang_timeout(self.count_hang_seconds(0)) {
             return self.abort_process(reason);
         }
-        if !is_legacy {
-            self.task.threads.record_used_slice(self.task.clock.get_time());
+        if !is_legacy && kind != SliceKind::Ramp {
+            self.task.threads.record_used_slice(self.task.clock.get_time(), used_count);
         }
         self.task.threads.preempt_current(Preemption::SliceEnd);
     }
@@ -370,7 +438,13 @@ impl Executor<'_> {
     fn count_hang_seconds(&self, extra_nanoseconds: u64) -> u64 {
         let thread = self.task.threads.get_current();
         let cpu_nanoseconds = self.task.clock.get_value(ClockKind::ThreadCpu(thread.id));
-        (cpu_nanoseconds + extra_nanoseconds - thread.slices.hang_start.0) / NANOSECONDS_PER_SECOND
+        let nanoseconds = cpu_nanoseconds + extra_nanoseconds - thread.slices.hang_start.0;
+        self.discount_translation(nanoseconds) / NANOSECONDS_PER_SECOND
+    }
+
+    /// Returns the least native time for which the `time` of translated code can stand.
+    pub fn discount_translation(&self, time: u64) -> u64 {
+        if self.has_legacy_slices() { time } else { time / MAX_TRANSLATION_SLOWDOWN }
     }
 
     /// Returns whether the current thread waits for its work by blocking, so that a spin of it is not idle.
@@ -414,6 +488,7 @@ impl Executor<'_> {
         let now = self.task.clock.get_time();
         let min_distance = TIMER_DISTANCE_FACTOR * SLICE_NANOSECONDS * (self.slice_count + 1);
         self.slice_count >= MAX_STEP_SLICE_COUNT
+            || self.needs_calibration
             || next_timer.is_some_and(|timer| timer.0.saturating_sub(now.0) < min_distance)
             || self.get_kernel().wakes_on_input()
     }
@@ -435,11 +510,12 @@ impl Executor<'_> {
     }
 
     pub fn apply_slice_update(&mut self, update: SliceUpdate) {
+        let is_legacy = self.has_legacy_slices();
         let threads = &mut self.task.threads;
         if let Some((id, count)) = update.branch_count
             && let Some(thread) = threads.find_thread(id)
         {
-            thread.slices.branch_count = count.clamp(MIN_BRANCH_COUNT, MAX_BRANCH_COUNT);
+            thread.slices.length.set_branch_count(count, is_legacy);
         }
         if let Some(thread) = update.long_running_thread.and_then(|id| threads.find_thread(id)) {
             thread.slices.record_long_run();
@@ -471,19 +547,6 @@ mod tests {
             );
             slices.record_long_run();
             slices.record_long_run();
-        }
-    }
-
-    #[test]
-    fn the_count_converges_on_the_slice_length_and_then_stays() {
-        for branch_nanoseconds in [5, 12, 30, 100] {
-            let mut count = INITIAL_BRANCH_COUNT;
-            let measure = |count: u32| u64::from(count) * branch_nanoseconds;
-            for _ in 0..3 {
-                count = calibrate_count(count, count.into(), measure(count)).unwrap_or(count);
-            }
-            assert_eq!(calibrate_count(count, count.into(), measure(count)), None);
-            assert!(measure(count).abs_diff(SLICE_NANOSECONDS) < SLICE_NANOSECONDS / 3);
         }
     }
 }

@@ -19,7 +19,8 @@ use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
 use crate::lock_handoff::{Handoffs, WakeHistory};
 use crate::signals::ThreadSignals;
-use crate::slices::{SLICE_NANOSECONDS, ThreadSlices};
+use crate::slice_length::{MAX_BRANCH_COUNT, SLICE_NANOSECONDS};
+use crate::slices::ThreadSlices;
 use crate::spin::Cycle;
 use crate::spin::legacy::TrialSchedule;
 use crate::tick_threads::{Ticks, WakeOrigin};
@@ -42,6 +43,11 @@ const BUSY_NANOSECONDS_PER_SLICE: u64 = 10_000_000;
 const MAX_BUSY_NANOSECONDS: u64 = 64_000_000;
 /// A tick thread keeps its priority over all others while it is busy for at most this time.
 const MAX_TICK_BUSY_NANOSECONDS: u64 = 2 * BUSY_NANOSECONDS_PER_SLICE;
+
+/// Among many busy threads, a **turn** lasts until the thread has run this many branches, so that the short slices of
+/// cold code cost it no turns. It has at most one slice for each so many runnable threads.
+const TURN_BRANCH_COUNT: u64 = MAX_BRANCH_COUNT as u64 * 3 / 4;
+const THREAD_COUNT_PER_TURN_SLICE: usize = 8;
 
 /// Why a runnable thread was switched out although it may hold a spinlock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +123,8 @@ pub struct Thread {
     is_woken: bool,
     /// The more slices it has recently used up, the later this is.
     busy_until: GuestTime,
+    /// The branches and the slices of its unfinished turn.
+    turn_counts: (u64, usize),
     /// The key of the thread in `Scheduler::wake_times`.
     wake_time: Option<GuestTime>,
 }
@@ -210,6 +218,7 @@ impl Scheduler {
                 is_runnable: true,
                 is_woken: false,
                 busy_until: GuestTime(0),
+                turn_counts: (0, 0),
                 wake_time: None,
             })
         })
@@ -356,9 +365,19 @@ impl Scheduler {
         preemption.flatten().inspect(|_| self.preempted_count -= 1)
     }
 
-    /// Records that the current thread has used up a slice at `now`.
-    pub fn record_used_slice(&mut self, now: GuestTime) {
+    /// Records that the current thread has used up a slice of `branch_count` at `now`. Within a turn it becomes no
+    /// busier, and so is selected again.
+    pub fn record_used_slice(&mut self, now: GuestTime, branch_count: u64) {
+        let (turn_branch_count, turn_slice_count) = self.get_current().turn_counts;
+        let counts = (turn_branch_count + branch_count, turn_slice_count + 1);
+        let continues_turn = counts.0 < TURN_BRANCH_COUNT
+            && counts.1 < self.run_queue.len() / THREAD_COUNT_PER_TURN_SLICE
+            && !self.iterate_runnable_threads().any(|thread| self.is_tick_thread(thread));
         let thread = self.get_current_mut();
+        thread.turn_counts = if continues_turn { counts } else { (0, 0) };
+        if continues_turn {
+            return;
+        }
         let nanoseconds = thread.busy_until.0.saturating_sub(now.0) + BUSY_NANOSECONDS_PER_SLICE;
         let busy_until = GuestTime(now.0.saturating_add(nanoseconds.min(MAX_BUSY_NANOSECONDS)));
         thread.busy_until = busy_until;
@@ -540,6 +559,8 @@ mod tests {
     const TICK: ThreadId = 1;
     const JOB: ThreadId = 2;
     const WORKERS: [ThreadId; 2] = [3, 4];
+    /// Its slices have a sixteenth of the branches.
+    const COLD_JOB: ThreadId = 5;
 
     /// A scheduler with a clock, on which a slice takes 2 ms.
     struct Fixture {
@@ -580,7 +601,8 @@ mod tests {
             let run_slice = |_| {
                 let (id, _) = self.start_run();
                 self.now.0 += 2_000_000;
-                self.scheduler.record_used_slice(self.now);
+                let divisor = if id == COLD_JOB { 16 } else { 1 };
+                self.scheduler.record_used_slice(self.now, u64::from(MAX_BRANCH_COUNT) / divisor);
                 self.scheduler.preempt_current(Preemption::SliceEnd);
                 id
             };
@@ -628,6 +650,21 @@ mod tests {
             fixture.scheduler.block_current(None);
         }
         assert_eq!(fixture.start_run().0, JOB);
+    }
+
+    #[test]
+    fn short_slices_cost_no_turns_among_many_threads() {
+        for (job_count, expected_slice_count) in [(8, 1), (200, 12)] {
+            let mut fixture = Fixture::start_job();
+            for id in COLD_JOB..COLD_JOB + job_count {
+                let (context, signals) = (Context::new(0, 0), ThreadSignals::default());
+                fixture.scheduler.insert_thread((TICK, id), context, signals, [0; 16]);
+            }
+            fixture.run_slices(2_000);
+            let ids = fixture.run_slices(10 * (job_count as usize + expected_slice_count));
+            let count_slices = |id| ids.iter().filter(|&&other| other == id).count();
+            assert_eq!([JOB, COLD_JOB].map(count_slices), [10, 10 * expected_slice_count]);
+        }
     }
 
     #[test]

@@ -141,6 +141,20 @@ impl Executor<'_> {
         thread.slices.record_tick(self.task.clock.get_time(), is_sample);
     }
 
+    /// Returns whether a long slice of the current thread may delay a tick that would otherwise be on time.
+    #[inline]
+    pub fn may_delay_tick(&mut self) -> bool {
+        let threads = &mut self.task.threads;
+        let (thread, origin_id) = (threads.get_current(), threads.ticks.origin);
+        if origin_id == Some(thread.id) || threads.ticks.is_tick_thread(&thread.slices.tick_history)
+        {
+            return false;
+        }
+        // An origin that does not wait has handed the core over, or is late.
+        origin_id.and_then(|id| threads.find_thread(id)).is_some_and(|origin| origin.wait.is_none())
+            || self.is_background_thread()
+    }
+
     /// Returns whether the tick does not wait for the current thread. Before the first tick, that is assumed of any
     /// but a main thread, while another waits for a time.
     pub fn is_background_thread(&mut self) -> bool {

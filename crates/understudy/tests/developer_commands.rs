@@ -78,10 +78,10 @@ const ASSIGN_PORT: &str = r#"
     bind(session, (void *)&address, sizeof address);
     getsockname(session, (void *)&address, &(socklen_t){sizeof address});"#;
 
-/// Runs 7 * 10^8 cycles of dependent multiplications, which is over 100 ms on any CPU, in too few branches for a time slice.
+/// Runs 7 * 10^8 cycles of dependent multiplications, which is over 100 ms on any CPU, in too few branches for the shortest time slice.
 const COMPUTE: &str = r#"
-    for (register long index = 0, state = 1; index < 120000; index++)
-        __asm__ volatile(".rept 2000\nimul %0, %0\n.endr" : "+r"(state));"#;
+    for (register long index = 0, state = 1; index < 400; index++)
+        __asm__ volatile(".rept 600000\nimul %0, %0\n.endr" : "+r"(state));"#;
 
 /// Counts until a timer fires. Unless it is recorded, a single thread has no time slices, and its output depends on where it is preempted.
 const PREEMPTED_SERVER: &str = r#"
@@ -135,7 +135,7 @@ fn check_names_the_cause_of_an_overload() {
         .assert_result(true, &["warning  load", "need more than the one core"]);
     let directory = compile_server(&format!(
         r#"{OPEN_PORT}
-        void *save_world(void *argument) {{ pthread_setname_np(pthread_self(), "saver"); {COMPUTE} pause(); }}
+        void *save_world(void *argument) {{ pthread_setname_np(pthread_self(), "saver"); usleep(1000); {COMPUTE} pause(); }}
         sleep(1);
         pthread_create(&(pthread_t){{0}}, NULL, save_world, NULL);
         for (;;) usleep(33000);"#

@@ -11,20 +11,27 @@ use understudy_guests::jobs::{
     JobPlayer, SocketPlayer, WARM_UP_TIME, build_job_server, find_free_port,
 };
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
-use understudy_supervisor::runner::{LocalRunner, PlayerTranscript, RunnerOptions};
+use understudy_supervisor::runner::{LocalRunner, PlayerTranscript, RunnerOptions, Transcript};
 
 use crate::harness::{TIMEOUT, check_replay};
 
 const RESTORE_COUNT: u64 = 6;
-const MAX_GAP: Duration = Duration::from_millis(45);
+/// Twice the nominal CPU time of a slice.
+const SLOW_SLICE_TIME: Duration = Duration::from_millis(4);
+/// The interval of the ticks, and one such slice.
+const MAX_GAP: Duration = Duration::from_millis(38);
+/// The CPU time of translated code that stands for a hang timeout of 1 s.
+const TRANSLATED_HANG_TIME: Duration = Duration::from_secs(3);
+/// The length of a `rep` instruction of the job `copy`.
+const COPY_BYTES: u64 = 16 << 20;
 
 fn build_server(command: &str) -> (ProgramSpec, TempDir) {
     let directory = TempDir::new().unwrap();
     (build_job_server(command, find_free_port().unwrap(), directory.path()).unwrap(), directory)
 }
 
-/// Runs the job of `command` after `warm_up_time`. Returns the longest gap between the updates meanwhile.
-fn check_background_job(command: &str, warm_up_time: Duration) -> Duration {
+/// Runs the job of `command` after `warm_up_time`, with measured slices, and compares its result and its replay.
+fn check_background_job(command: &str, warm_up_time: Duration) {
     let (program, _directory) = build_server(command);
     let expected = SocketPlayer::start_native_server(&program).unwrap().run_job().unwrap();
     let options = RunnerOptions { digest_interval: Some(4), ..RunnerOptions::default() };
@@ -37,38 +44,105 @@ fn check_background_job(command: &str, warm_up_time: Duration) -> Duration {
     let slice_count = transcript.slice_count - first_slice_count;
     assert!(slice_count >= 50, "{command}: only {slice_count} slices, {report}");
     check_replay(&player.runner, transcript.status.step.0 / RESTORE_COUNT);
-    report.longest_gap
 }
 
-fn check_jobs_in_c(jobs: &[&str], warm_up_time: Duration) {
-    for job in jobs {
-        let gap = check_background_job(&format!("background_job.c {job}"), warm_up_time);
-        println!("{job}: the longest gap is {gap:?}");
-        assert!(gap <= MAX_GAP, "{job}: a gap of {gap:?}");
+/// Runs `job` of `background_job.c` in virtual time, in which each slice takes [`SLOW_SLICE_TIME`]. No tick may wait for
+/// more than one slice.
+fn check_tick_order(job: &str, warm_up_time: Duration) {
+    let (program, _directory) = build_server(&format!("background_job.c {job}"));
+    let mut player = RunnerPlayer::join_server(&program, RunnerOptions::default()).unwrap();
+    player.play_for(warm_up_time).unwrap();
+    let (_, mut tick_time) = player.receive_update().unwrap();
+    player.send_text("job").unwrap();
+    let runner = &mut player.runner;
+    while runner.get_transcript().players[0].updates.last().unwrap().starts_with(b"0 ") {
+        let count_work = |it: &Transcript| (it.slice_count, it.players[0].updates.len());
+        let (slice_count, update_count) = count_work(runner.get_transcript());
+        runner.run_step().unwrap();
+        let (new_slice_count, new_update_count) = count_work(runner.get_transcript());
+        runner.pass_time(SLOW_SLICE_TIME * (new_slice_count - slice_count) as u32);
+        let gap = runner.get_elapsed_time() - tick_time;
+        assert!(gap <= MAX_GAP, "{job}: a gap of {gap:?} at slice {new_slice_count}");
+        if new_update_count > update_count {
+            tick_time += gap;
+        }
+    }
+}
+
+/// Returns the bytes that `job` of `background_job.c` processes in each of its slices, without the leading zeros.
+fn list_slice_bytes(job: &str, warm_up_time: Duration, options: RunnerOptions) -> Vec<u64> {
+    let (program, _directory) = build_server(&format!("background_job.c {job}"));
+    let mut player = RunnerPlayer::join_server(&program, options).unwrap();
+    player.play_for(warm_up_time).unwrap();
+    player.send_text("query").unwrap();
+    player.send_text("job").unwrap();
+    let (mut slice_bytes, mut total_bytes) = (Vec::new(), 0);
+    loop {
+        let slice_count = player.runner.get_transcript().slice_count;
+        let (update, _) = player.receive_update().unwrap();
+        let new_total_bytes: u64 = update.rsplit(' ').next().unwrap().parse().unwrap();
+        slice_bytes.extend((new_total_bytes > 0).then_some(new_total_bytes - total_bytes));
+        total_bytes = new_total_bytes;
+        if update.starts_with("1 ") {
+            return slice_bytes;
+        }
+        // A step ends after one slice while a thread waits for inputs.
+        if player.runner.get_transcript().slice_count == slice_count {
+            player.runner.run_step().unwrap();
+        }
+        player.send_text("query").unwrap();
+    }
+}
+
+/// Checks the order of ticks and slices, and that no slice of a job processes more than its number of bytes. No slice is
+/// calibrated, so those bounds follow from the initial count, and stand for 1 to 5 ms.
+fn check_jobs_in_c(jobs: &[(&str, u64)], warm_up_time: Duration) {
+    for &(job, max_bytes) in jobs {
+        check_tick_order(job, warm_up_time);
+        let slice_bytes = list_slice_bytes(job, warm_up_time, RunnerOptions::default());
+        let is_bounded = slice_bytes.iter().all(|&bytes| bytes <= max_bytes);
+        assert!(is_bounded && slice_bytes.len() >= 50, "{job}: {slice_bytes:?}");
     }
 }
 
 #[test]
 fn a_background_job_delays_no_tick() {
-    check_jobs_in_c(&["sort 150", "sum 3000", "copy 300"], Duration::ZERO);
+    let jobs = [("sort 150", 1 << 20), ("sum 3000", 1 << 20), ("copy 30", COPY_BYTES)];
+    check_jobs_in_c(&jobs, Duration::ZERO);
+    // The job reports a copy at its end, so only their number shows that slices end within one.
+    let slice_count = list_slice_bytes("copy 30", Duration::ZERO, RunnerOptions::default()).len();
+    assert!(slice_count as u64 >= 60 * COPY_BYTES / (9 << 20), "{slice_count} slices");
 }
 
 #[test]
 fn a_background_job_of_large_syscalls_delays_no_tick() {
-    check_jobs_in_c(&["read 200", "random 200", "map 500"], Duration::ZERO);
+    let jobs = [("read 200", 3 << 20), ("random 200", 3 << 20), ("map 500", 5 << 20)];
+    check_jobs_in_c(&jobs, Duration::ZERO);
 }
 
-/// Checks all but the gap for the jobs of the two tests above, whose failures `scripts/test` ignores (TT1).
 #[test]
 fn background_jobs_give_their_native_results_and_replay() {
-    for job in ["sort 150", "sum 3000", "copy 300", "read 200", "random 200", "map 500"] {
+    let jobs = ["sort 150", "sum 3000", "copy 300", "read 200", "random 200", "map 500"];
+    for job in jobs.into_iter().chain(["scan 3000", "flags 100000", "table 100000"]) {
         check_background_job(&format!("background_job.c {job}"), Duration::ZERO);
     }
 }
 
 #[test]
 fn a_background_job_of_scans_or_single_steps_delays_no_tick() {
-    check_jobs_in_c(&["scan 3000", "flags 100000"], Duration::ZERO);
+    check_jobs_in_c(&[("scan 300", 1 << 19), ("flags 100000", 8 << 10)], Duration::ZERO);
+}
+
+/// Other load only shortens these slices. The bound holds unless a page fault takes less than 0.1 µs.
+#[test]
+fn a_background_job_of_page_faults_delays_no_tick() {
+    for job in ["table 100000", "mapped_table 100000"] {
+        let options = RunnerOptions { measures_computation: true, ..RunnerOptions::default() };
+        let slice_bytes = list_slice_bytes(job, Duration::from_secs(1), options);
+        let page_counts = Vec::from_iter(slice_bytes.iter().map(|bytes| bytes / 4_096));
+        assert!(page_counts[0] <= 2_048, "{job}: {page_counts:?}");
+        assert!(page_counts.iter().all(|&count| count <= 30_000), "{job}: {page_counts:?}");
+    }
 }
 
 /// Returns the slices of 20 ticks of `heavy_tick.c` in `mode`, after 60 earlier ticks.
@@ -101,7 +175,8 @@ fn a_tick_that_spins_for_another_thread_stays_translated() {
 
 #[test]
 fn the_first_job_of_a_worker_with_short_runs_delays_no_tick() {
-    check_jobs_in_c(&["sort 150"], WARM_UP_TIME);
+    check_jobs_in_c(&[("sort 150", 1 << 20)], WARM_UP_TIME);
+    check_background_job("background_job.c sort 150", WARM_UP_TIME);
 }
 
 #[test]
@@ -110,20 +185,19 @@ fn a_background_job_is_neither_a_hang_nor_an_overload() {
     program.hang_timeout_seconds = 1;
     let mut player = RunnerPlayer::start_server(&program, RunnerOptions::default()).unwrap();
     player.send_text("job").unwrap();
-    player.play_for(Duration::from_secs(3)).unwrap();
+    player.play_for(2 * TRANSLATED_HANG_TIME).unwrap();
     let monitor = player.runner.finish_measuring();
-    assert!(monitor.get_step_times().total > Duration::from_secs(2));
+    assert!(monitor.get_step_times().total > TRANSLATED_HANG_TIME * 3 / 2);
     assert_eq!(monitor.get_report(), None);
 }
 
-/// Returns how `idle_spin.c` has ended in `mode` after three times its hang timeout, if it has.
-fn run_idle_spin(mode: &str) -> Option<ExitStatus> {
+/// Returns how and when `idle_spin.c` has ended in `mode`, if it has within twice the hang timeout of translated code.
+fn run_idle_spin(mode: &str) -> Option<(ExitStatus, Duration)> {
     let (mut program, _directory) = build_server(&format!("idle_spin.c {mode}"));
     program.hang_timeout_seconds = 1;
     let mut runner = RunnerPlayer::start_server(&program, RunnerOptions::default()).unwrap().runner;
-    let duration = Duration::from_secs(if mode == "late" { 6 } else { 3 });
-    runner.run_for(duration).unwrap();
-    runner.get_transcript().status.exit_status.clone()
+    runner.run_for(TRANSLATED_HANG_TIME * if mode == "late" { 4 } else { 2 }).unwrap();
+    Some((runner.get_transcript().status.exit_status.clone()?, runner.get_elapsed_time()))
 }
 
 #[test]
@@ -148,7 +222,9 @@ fn a_long_spin_of_the_tick_thread_is_a_hang() {
 
 fn assert_hung(mode: &str) {
     let status = run_idle_spin(mode);
-    assert!(matches!(&status, Some(ExitStatus::Aborted(it)) if it.contains("hung")), "{status:?}");
+    let Some((ExitStatus::Aborted(reason), time)) = &status else { panic!("{status:?}") };
+    assert!(reason.contains("hung"), "{status:?}");
+    assert!(*time >= TRANSLATED_HANG_TIME * 9 / 10, "the overhead has counted: {status:?}");
 }
 
 /// The threads of Redis spin for each other in each round. On one core of Linux that takes about 8 ms.
@@ -200,17 +276,4 @@ fn slices_of_node_are_exact() {
 #[test]
 fn slices_of_java_are_exact() {
     check_background_job("BackgroundJob.java 60", WARM_UP_TIME);
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "SL7: a gap of")]
-    fn a_background_job_of_page_faults_delays_no_tick() {
-        let (program, _directory) = build_server("background_job.c table 200000");
-        let mut player = RunnerPlayer::start_server(&program, RunnerOptions::default()).unwrap();
-        let gap = player.run_job().unwrap().longest_gap;
-        assert!(gap <= MAX_GAP, "SL7: a gap of {gap:?}");
-    }
 }

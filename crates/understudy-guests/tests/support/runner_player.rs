@@ -18,7 +18,11 @@ pub struct RunnerPlayer {
 
 impl RunnerPlayer {
     pub fn start_server(program: &ProgramSpec, options: RunnerOptions) -> Result<Self> {
-        let options = RunnerOptions { measures_computation: true, ..options };
+        Self::join_server(program, RunnerOptions { measures_computation: true, ..options })
+    }
+
+    /// Like [`Self::start_server`], but the run is in virtual time unless `options` measure computation.
+    pub fn join_server(program: &ProgramSpec, options: RunnerOptions) -> Result<Self> {
         let mut runner = LocalRunner::new(program.clone(), options)?;
         runner.run_until(TIMEOUT, |transcript| !transcript.listening_ports.is_empty())?;
         let player = runner.join_player(program.ports[0]);

@@ -6,7 +6,7 @@ use crate::executor::Executor;
 
 impl Executor<'_> {
     /// Returns the site at which the current thread has entered the runtime.
-    pub(super) fn find_call_site(&mut self) -> Option<CallSite> {
+    pub fn find_call_site(&mut self) -> Option<CallSite> {
         let (computation, thread) = (&mut self.task.computation, self.task.threads.get_current());
         (computation.uses_call_sites)
             .then(|| computation.site_finder.find_site(&thread.context.registers, self.memory))

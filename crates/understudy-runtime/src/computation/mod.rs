@@ -305,7 +305,7 @@ impl Executor<'_> {
     pub fn plan_clock_reads(&self) -> ReadPlan {
         let (computation, thread) = (&self.task.computation, self.task.threads.get_current());
         let trapping_plan = ReadPlan { estimate_nanoseconds: 0, max_read_count: 0 };
-        if self.task.start_up.covers_reads() || self.slice_count > 0 {
+        if self.traps_start_up_reads() || self.slice_count > 0 {
             return trapping_plan;
         }
         if !computation.is_enabled {

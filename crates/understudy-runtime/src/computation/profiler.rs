@@ -12,6 +12,7 @@ use understudy_protocol::time::GuestTime;
 use super::MAX_ESTIMATE_COUNT;
 use super::segment::SegmentKey;
 use crate::cpu::{WorkClock, get_tick_count};
+use crate::slice_length::SliceMeasurement;
 
 /// The CPU time beyond the fixed costs from which a step is heavy. Lighter programs are not profiled.
 pub const HEAVY_STEP_NANOSECONDS: u64 = 1_000_000;
@@ -116,8 +117,8 @@ pub struct Profiler {
     /// [`MAX_COST_ENTRY_COUNT`] entries by more than the threads of one step.
     unreported_times: BTreeMap<ThreadId, i64>,
     has_due_thread_time: bool,
-    /// The branch count of the slice that is being measured, and the CPU clock at its start.
-    slice_start: Option<(u32, u64)>,
+    /// The used branches of the slice and the CPU clock, at the start of its measurement.
+    slice_start: Option<(u64, u64)>,
 }
 
 impl Profiler {
@@ -138,15 +139,22 @@ impl Profiler {
         (self.guest_start_time, self.guest_cpu_nanoseconds) = (time, guest_cpu_nanoseconds);
     }
 
-    /// Begins to measure a slice of `branch_count`, or ends the measurement without a result.
-    pub fn begin_slice(&mut self, branch_count: Option<u32>) {
-        let branch_count = branch_count.filter(|_| !self.is_suspended);
-        self.slice_start = branch_count.map(|count| (count, self.clock.read_nanoseconds()));
+    /// Begins to measure a slice after `used_count` of its branches, or ends the measurement without a result.
+    pub fn begin_slice(&mut self, used_count: Option<u64>) {
+        let used_count = used_count.filter(|_| !self.is_suspended);
+        self.slice_start = used_count.map(|count| (count, self.clock.read_nanoseconds()));
     }
 
-    /// Returns the branch count and the CPU time of the slice, if it was measured.
-    pub fn end_slice(&mut self) -> Option<(u32, u64)> {
-        self.slice_start.take().map(|(count, start)| (count, self.clock.read_nanoseconds() - start))
+    pub fn is_measuring_slice(&self) -> bool {
+        self.slice_start.is_some()
+    }
+
+    /// Ends the measurement, if one has begun, of a slice that has had `used_count` branches.
+    pub fn end_slice(&mut self, used_count: u64) -> Option<SliceMeasurement> {
+        self.slice_start.take().map(|(start_count, start_nanoseconds)| SliceMeasurement {
+            branch_count: used_count.saturating_sub(start_count),
+            nanoseconds: self.clock.read_nanoseconds() - start_nanoseconds,
+        })
     }
 
     /// Returns the longest run of one thread in the step, with its CPU time.

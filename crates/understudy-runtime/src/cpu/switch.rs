@@ -21,7 +21,7 @@ use crate::memory::{AddressSpace, GUEST_END, code_watch};
 pub const CALL_GATE: u64 = GUEST_END;
 
 /// The addresses of translated code, which reaches the call gate with a relative jump.
-pub const CODE_CACHE: Range<u64> = CALL_GATE + (256 << 20)..CALL_GATE + (288 << 20);
+pub const CODE_CACHE: Range<u64> = CALL_GATE + (256 << 20)..CALL_GATE + (378 << 20);
 
 /// The signal of the CPU timer.
 pub(super) const TICK_SIGNAL: i32 = libc::SIGVTALRM;

@@ -5,13 +5,14 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::fast::FixedState;
 use zerocopy::IntoBytes;
 
 use super::calls::{CallMode, CallRoutines};
 use super::counters::{COUNTER_COUNT, Counter};
+use super::growth::{MAX_UNIT_COUNT, UNIT_MEMORY_BYTES};
 use crate::cpu::{CALL_GATE, CODE_CACHE, Registers};
 use crate::memory::code_watch;
 
@@ -60,23 +61,22 @@ const LITERALS: u64 = SAVED_RCX + (4 << 10);
 
 const STUBS: u64 = CODE_CACHE.start + (2 << 20);
 const STUB_BYTES: u64 = 16;
-const MAX_EXIT_COUNT: usize = 1 << 19;
-const BLOCKS: u64 = STUBS + MAX_EXIT_COUNT as u64 * STUB_BYTES;
-const _: () =
-    assert!(CODE_CACHE.end - BLOCKS == 22 << 20 && JUMP_TABLE.is_multiple_of(TABLE_BYTES));
+/// The exits and the code that fit in one unit of the capacity; see [`super::growth`].
+const UNIT_EXIT_COUNT: u64 = 1 << 19;
+const UNIT_CODE_BYTES: u64 = 22 << 20;
+const BLOCKS: u64 = STUBS + MAX_UNIT_COUNT * UNIT_EXIT_COUNT * STUB_BYTES;
+const _: () = assert!(CODE_CACHE.end - BLOCKS == MAX_UNIT_COUNT * UNIT_CODE_BYTES);
+const _: () = assert!(JUMP_TABLE.is_multiple_of(TABLE_BYTES));
 
 /// More than one block needs of the code area, and of the exits.
 const RESERVED_BYTES: u64 = 32 << 10;
-const RESERVED_EXIT_COUNT: usize = 256;
+const RESERVED_EXIT_COUNT: u64 = 256;
 /// The code from which the return predictor is worth the instructions of [`CallMode::ShadowStack`].
 const MAX_JUMP_MODE_BYTES: u64 = 2 << 20;
 /// The bound on the host mappings that write protection adds, within the margin below `vm.max_map_count`.
 const MAX_ADDED_MAPPING_COUNT: usize = 4_096;
 /// A page that would pass this count is not protected. The rest is for writes that split a protected range.
 pub const MAX_WATCH_MAPPING_COUNT: usize = MAX_ADDED_MAPPING_COUNT / 4 * 3;
-
-/// A bound on the cache and on its tables in the heap.
-const MAX_MEMORY_BYTES: u64 = 96 << 20;
 
 pub const NO_INDEX: u32 = u32::MAX;
 /// The indexes for a miss of [`JUMP_TABLE`] and of [`CALL_TABLE`], which have no entry among the exits.
@@ -88,11 +88,12 @@ pub const R11: u8 = 11;
 pub const JUMP: &[u8] = &[0xe9];
 const FIVE_BYTE_NOP: [u8; 5] = [0x0f, 0x1f, 0x44, 0, 0];
 
-static IS_MAPPED: AtomicBool = AtomicBool::new(false);
+/// The capacity of the cache, or 0 without one.
+static UNIT_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// Returns the resident memory that translations may use now, which does not count against the match.
 pub fn get_memory_bound() -> u64 {
-    if IS_MAPPED.load(Relaxed) { MAX_MEMORY_BYTES } else { 0 }
+    UNIT_COUNT.load(Relaxed) * UNIT_MEMORY_BYTES
 }
 
 type AddressMap<T> = HashMap<u64, T, FixedState>;
@@ -348,6 +349,8 @@ pub struct CodeCache {
     prologues: AddressMap<u32>,
     exits: Vec<CacheExit>,
     blocks: AddressMap<BlockEntry>,
+    /// All blocks since the flush, also the removed ones.
+    begun_block_count: usize,
     /// The start addresses of the blocks that have bytes in each page. Some may have been removed.
     page_blocks: AddressMap<Vec<u64>>,
     /// In ascending order.
@@ -366,7 +369,7 @@ impl CodeCache {
             libc::mmap(start, length as usize, protection, flags | libc::MAP_FIXED_NOREPLACE, -1, 0)
         };
         assert!(result == start, "cannot map the code cache: {}", io::Error::last_os_error());
-        IS_MAPPED.store(true, Relaxed);
+        UNIT_COUNT.store(1, Relaxed);
 
         let mut code = CodeWriter { address: BLOCKS };
         let exit_routines = code.write_entry_points();
@@ -399,6 +402,7 @@ impl CodeCache {
             prologues: AddressMap::default(),
             exits: Vec::new(),
             blocks: AddressMap::default(),
+            begun_block_count: 0,
             page_blocks: AddressMap::default(),
             origins: Vec::new(),
             has_early_count: false,
@@ -425,10 +429,29 @@ impl CodeCache {
 
     /// Returns whether another block fits.
     pub fn has_capacity(&self) -> bool {
-        self.code.address + RESERVED_BYTES < CODE_CACHE.end
+        !self.is_full()
             && !self.exceeds_jump_mode()
-            && self.exits.len() + RESERVED_EXIT_COUNT < MAX_EXIT_COUNT
             && code_watch::count_added_mappings() < MAX_ADDED_MAPPING_COUNT
+    }
+
+    /// Returns whether another block needs another unit of capacity.
+    pub fn is_full(&self) -> bool {
+        let unit_count = self.get_unit_count();
+        self.code.address + RESERVED_BYTES >= BLOCKS + unit_count * UNIT_CODE_BYTES
+            || self.exits.len() as u64 + RESERVED_EXIT_COUNT >= unit_count * UNIT_EXIT_COUNT
+    }
+
+    pub fn get_unit_count(&self) -> u64 {
+        UNIT_COUNT.load(Relaxed)
+    }
+
+    pub fn add_unit(&mut self) {
+        assert!(UNIT_COUNT.fetch_add(1, Relaxed) < MAX_UNIT_COUNT);
+    }
+
+    /// Returns whether most blocks have not been removed.
+    pub fn has_mostly_live_blocks(&self) -> bool {
+        2 * self.blocks.len() > self.begun_block_count
     }
 
     /// Returns the value of a variable or of an entry of a table.
@@ -471,6 +494,7 @@ impl CodeCache {
     pub fn begin_block(&mut self, guest_address: u64, pages: &[u64]) {
         let entry = BlockEntry { offset: get_offset(self.code.address), first_link: NO_INDEX };
         self.blocks.insert(guest_address, entry);
+        self.begun_block_count += 1;
         for &page in pages {
             self.page_blocks.entry(page).or_default().push(guest_address);
         }
@@ -729,7 +753,7 @@ impl CodeCache {
 impl Drop for CodeCache {
     fn drop(&mut self) {
         code_watch::release_all_pages();
-        IS_MAPPED.store(false, Relaxed);
+        UNIT_COUNT.store(0, Relaxed);
         let length = (CODE_CACHE.end - CODE_CACHE.start) as usize;
         // SAFETY: `new` has mapped the range, and no guest code is running.
         let result = unsafe { libc::munmap(CODE_CACHE.start as *mut _, length) };

@@ -10,6 +10,7 @@ mod cache;
 mod calls;
 mod counters;
 mod emit;
+mod growth;
 mod page_changes;
 mod repetition;
 mod stress;
@@ -26,6 +27,7 @@ use self::cache::{
 };
 use self::calls::CallMode;
 use self::emit::Emitter;
+use self::growth::{FullCache, GrowthPolicy};
 use self::page_changes::PageChanges;
 use self::repetition::get_repetition_cost;
 pub use self::stress::enable_stress_mode;
@@ -67,6 +69,7 @@ pub struct Translator {
     /// Whether string scans and single steps are counted, as they are from machine version 5.
     pub counts_slow_instructions: bool,
     page_changes: PageChanges,
+    growth_policy: GrowthPolicy,
     idle_step_count: u32,
     /// See [`Emitter::forward_links`]. It keeps its allocation between translations.
     forward_links: Vec<(u64, u32)>,
@@ -146,9 +149,24 @@ impl Translator {
         }
     }
 
+    /// Frees a cache that has grown, if the program needs that part of its memory limit.
+    pub fn release_borrowed_memory(&mut self, memory: &AddressSpace) {
+        self.cache.take_if(|it| it.0.get_unit_count() > 1 && count_free_bytes(memory) == 0);
+    }
+
     /// Removes the blocks of pages that have changed. Returns false if the whole cache was flushed instead.
-    fn remove_stale_blocks(&mut self) -> bool {
-        let cache = self.cache.as_deref_mut().map(|(cache, _)| cache);
+    fn remove_stale_blocks(&mut self, memory: &AddressSpace) -> bool {
+        let mut cache = self.cache.as_deref_mut().map(|(cache, _)| cache);
+        if let Some(cache) = cache.as_mut().filter(|cache| cache.is_full()) {
+            let full_cache = FullCache {
+                unit_count: cache.get_unit_count(),
+                has_mostly_live_blocks: cache.has_mostly_live_blocks(),
+                free_bytes: count_free_bytes(memory),
+            };
+            if self.growth_policy.record_full_cache(cpu::get_tick_count(), full_cache) {
+                cache.add_unit();
+            }
+        }
         if cache.as_ref().is_some_and(|cache| cache.exceeds_jump_mode()) {
             self.call_mode = CallMode::ShadowStack;
         }
@@ -171,7 +189,7 @@ impl Translator {
         memory: &AddressSpace,
         dispatch: Dispatch,
     ) -> Result<u64, (InstructionClass, u64)> {
-        let has_kept_cache = self.remove_stale_blocks();
+        let has_kept_cache = self.remove_stale_blocks(memory);
         let (cache, factory) = &mut **self.cache.get_or_insert_with(|| {
             let call_mode = stress::draw_call_mode().unwrap_or(self.call_mode);
             Box::new((CodeCache::new(call_mode), InstructionInfoFactory::new()))
@@ -266,6 +284,11 @@ impl Translator {
             cache.get_remaining_count(follows_early_count || breakpoint.is_some()) + refund;
         dispatch
     }
+}
+
+/// Returns the part of the memory limit that is not resident on this host.
+fn count_free_bytes(memory: &AddressSpace) -> u64 {
+    memory.get_limit_bytes().saturating_sub(cpu::get_resident_bytes())
 }
 
 /// Restores the guest registers after translated code has entered the call gate. Returns the offset in the cache at

@@ -404,6 +404,11 @@ impl LocalRunner {
         }
     }
 
+    /// Lets `duration` pass on the clock of the run without a step, as if the latest step had taken that long.
+    pub fn pass_time(&mut self, duration: Duration) {
+        self.wait_for_time(self.get_host_time() + duration);
+    }
+
     /// Runs steps until the program ends. `timeout` is on the clock of the run.
     pub fn run_to_exit(&mut self, timeout: Duration) -> Result<ExitStatus, RunnerError> {
         self.run_until(timeout, |transcript| transcript.status.exit_status.is_some())?;
