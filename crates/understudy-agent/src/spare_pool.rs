@@ -44,6 +44,8 @@ struct PooledProcess {
     contents: Arc<Vec<ContentReference>>,
     /// Held during each call on the process, so that a displaced writer cannot follow its successor.
     call_lock: Arc<Mutex<()>>,
+    /// Whether its replica gave it up in a step, and it has answered no call since. That step may never end.
+    is_running_step: bool,
 }
 
 /// A pooled process as the operator sees it.
@@ -66,11 +68,12 @@ impl SparePool {
         descriptor: &MatchDescriptor,
         epoch: Epoch,
         mut hosted: HostedProcess,
+        is_running_step: bool,
     ) {
         hosted.end_membership();
         let name = descriptor.name.clone();
-        let process =
-            PooledProcess { hosted, name, contents: Arc::default(), call_lock: Arc::default() };
+        let (contents, call_lock) = Default::default();
+        let process = PooledProcess { hosted, name, contents, call_lock, is_running_step };
         let _leftover =
             self.0.lock().insert_process(read_host_time(), descriptor.id, epoch, process);
     }
@@ -141,8 +144,13 @@ impl SparePool {
         let process_id = hosted.process.steps.get_process_id();
         drop(pool);
         let access = ProcessAccess { pool: self.clone(), transfer };
-        let writer =
-            SpareWriter { access, process_id, is_pass_complete: false, requires_cpu_share: false };
+        let writer = SpareWriter {
+            access,
+            process_id,
+            is_pass_complete: false,
+            requires_cpu_share: false,
+            step_timeout: Duration::MAX,
+        };
         ensure!(has_capacity, "the host has no room for another replica");
         Ok(writer)
     }
@@ -181,6 +189,8 @@ pub(crate) struct SpareWriter {
     pub is_pass_complete: bool,
     /// Whether a call also fails if the process is runnable and gets almost no CPU.
     pub requires_cpu_share: bool,
+    /// The bound on the timeout of a call while the process may still run a step of its former replica.
+    pub step_timeout: Duration,
 }
 
 impl SpareWriter {
@@ -230,15 +240,19 @@ impl SpareWriter {
         timeout: Duration,
         call: impl FnOnce(&SnapshotPort) -> Result<T, E> + Send + 'static,
     ) -> impl Future<Output = anyhow::Result<T>> {
+        let is_running_step = self.access.visit_process(|it| it.is_running_step).unwrap_or(false);
+        let timeout = if is_running_step { timeout.min(self.step_timeout) } else { timeout };
         let access = self.access.clone();
         let task = tokio::task::spawn_blocking(move || {
             let (snapshots, call_lock) = access.find_port()?;
             let _guard = call_lock.lock();
             access.find_port()?;
-            call(&snapshots).map_err(|error| {
-                drop(access.take_process());
-                error.into()
-            })
+            let result = call(&snapshots).map_err(Into::into);
+            match result {
+                Ok(_) => _ = access.visit_process(|pooled| pooled.is_running_step = false),
+                Err(_) => drop(access.take_process()),
+            }
+            result
         });
         async move {
             tokio::select! {

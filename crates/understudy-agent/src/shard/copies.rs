@@ -118,7 +118,8 @@ impl Shard {
             && !slot.replica.has_process_failed()
         {
             let replica = &slot.replica;
-            self.host.spares.insert_process(replica.get_descriptor(), replica.get_epoch(), hosted);
+            let (descriptor, epoch) = (replica.get_descriptor(), replica.get_epoch());
+            self.host.spares.insert_process(descriptor, epoch, hosted, replica.is_running_step());
         }
     }
 

@@ -409,7 +409,12 @@ impl Slot {
             Completion::Retired => {
                 let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_draining();
                 if let Some(hosted) = self.hosted.take_if(|_| is_reusable) {
-                    host.spares.insert_process(&descriptor, epoch, hosted);
+                    host.spares.insert_process(
+                        &descriptor,
+                        epoch,
+                        hosted,
+                        self.replica.is_running_step(),
+                    );
                 }
             }
             Completion::MatchOver => {

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use tokio::sync::oneshot;
 use understudy_core::replica::{Replica, SnapshotState, TransferKind, check_replicas};
-use understudy_core::transfer::{IncomingTransfer, Refusal};
+use understudy_core::transfer::{IncomingTransfer, Refusal, estimate_copy_time};
 use understudy_network::link::{Link, LinkListener};
 use understudy_protocol::records::MatchDescriptor;
 use understudy_results::Stream;
@@ -38,6 +38,9 @@ const PROCESS_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// The limit for a call whose work is proportional to the size of the match.
 const LONG_PROCESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The least time for which players wait until a discarded process has finished its step, and has answered.
+const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The time for which a transfer waits until an earlier replica of its match has left this host.
 const RETIREMENT_TIMEOUT: Duration = Duration::from_millis(400);
@@ -190,11 +193,15 @@ async fn acquire_process(
         };
         let reservation = reservation.context("the host has no memory left")?;
         let hosted = HostedProcess::new(runtime.spawn_process(host).await?, reservation);
-        host.spares.insert_process(descriptor, transfer.epoch, hosted);
+        host.spares.insert_process(descriptor, transfer.epoch, hosted, false);
     }
     let mut writer = host.spares.acquire_process(transfer, memory_limit_bytes)?;
     // A new process that lacks CPU shows that the whole host does, and a further one would too.
     writer.requires_cpu_share = is_reused && transfer.kind == TransferKind::Foreground;
+    if transfer.kind == TransferKind::Foreground {
+        // The pages of a process in a step save at most the time of a whole copy.
+        writer.step_timeout = MIN_STEP_TIMEOUT + estimate_copy_time(process_load.private_bytes);
+    }
     Ok(writer)
 }
 

@@ -14,13 +14,14 @@ use super::execution::BLOCKED_STEP_TIMEOUT;
 use super::transfer::{LearnerSearch, Transfers};
 use crate::detector::PeerHealth;
 use crate::quorum::{self, ArbiterRequest, LearnerRequest, Node};
-
-/// The rate of a link of 1 Gbit/s.
-const ASSUMED_LINK_BYTES_PER_SECOND: u64 = 100 << 20;
+use crate::transfer::estimate_copy_time;
 
 /// A process that lacks CPU counts as blocked once it has listed its pages for this long. No step runs
 /// meanwhile, so no follower can overtake it.
 const STARVED_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The same on any other host, where the process may spin. A primary that spins in a step is replaced as late.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The parts of a replica and its host that the node can see during one call.
 struct NodeEnvironment<'a, E> {
@@ -72,7 +73,7 @@ impl<E: Environment> quorum::Environment for NodeEnvironment<'_, E> {
             .environment
             .measure_process_bytes()
             .unwrap_or(self.descriptor.memory_request_bytes);
-        Duration::from_millis(byte_count / (ASSUMED_LINK_BYTES_PER_SECOND / 1_000))
+        estimate_copy_time(byte_count)
     }
 
     fn choose_learner(&mut self, request: &LearnerRequest<'_>) -> Option<Member> {
@@ -147,6 +148,7 @@ impl Replica {
             (duration >= BLOCKED_STEP_TIMEOUT && context.environment.is_process_blocked())
                 || (duration >= STARVED_LISTING_TIMEOUT
                     && context.environment.get_cpu_pressure() == CpuPressure::Overloaded)
+                || duration >= LISTING_TIMEOUT
         };
         self.has_file_fault()
             || self.has_process()

@@ -1,5 +1,6 @@
 // Prints the address of a flag that the program never sets, and then its state in each tick.
 // It first fills $HEAP_BYTES of memory with values that do not compress.
+// With $SPINS, the flag makes its tick run for ever.
 #include <netinet/in.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -21,9 +22,11 @@ int main(void) {
     if (bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&address, sizeof address) != 0) {
         return 1;
     }
+    const char *spins = getenv("SPINS");
     setvbuf(stdout, NULL, _IOLBF, 0);
     printf("%ju\n", (uintmax_t)(uintptr_t)&is_damaged);
     for (;;) {
+        for (volatile uint64_t count = 0; is_damaged && spins; count++) continue;
         puts(is_damaged ? "damaged" : "intact");
         usleep(30000);
     }

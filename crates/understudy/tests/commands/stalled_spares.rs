@@ -10,6 +10,7 @@ use understudy_operator::{AgentConfig, ApiClient};
 use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
+use crate::damaged_primary::{damage_memory, start_flag_match};
 use crate::results::kill_hosts;
 use crate::support::{EXECUTABLE, TIMEOUT, TestCluster, is_process_alive};
 
@@ -230,4 +231,21 @@ fn a_stalled_backup_on_a_full_host_keeps_its_process_during_its_copy() {
     let count_processes = || cluster.list_items(&format!("host replicas {backup_host}")).len();
     wait_until(|| !is_process_alive(stopped_pid) || count_processes() == 2, TIMEOUT);
     assert!(is_process_alive(stopped_pid), "the copy has destroyed the process of the backup");
+}
+
+#[test]
+fn an_urgent_copy_does_not_wait_for_a_discarded_process_that_spins() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 1s");
+    let (address, _) = start_flag_match(&cluster, "--copies 2 --env SPINS=1");
+    damage_memory(address, &cluster.list_items("host replicas host-2")[0]["process_id"]);
+    // The former member leaves its process in the pool.
+    let has_retired = || {
+        cluster.list_items("host replicas host-2").iter().all(|it| it["step"] == 0)
+            && cluster.get_match("one")["members"] == json!(["host-1", "host-3"])
+    };
+    wait_until(has_retired, TIMEOUT);
+    kill_hosts(&cluster, &["host-3"]);
+    cluster.wait_until_moved("one", "host-3");
+    let log = fs::read_to_string(cluster.get_path("cluster/hosts/host-1/agent.log")).unwrap();
+    assert!(!log.contains("did not answer within 10s"), "{log}");
 }
