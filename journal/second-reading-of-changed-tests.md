@@ -31,3 +31,11 @@ The reader was a model that had written none of the changes.
 | Shared scans | Correct, also across a rollback of the arbiter. A client whose own scan fails waits for it like any other, 40 s on 400 hosts |
 | No new matches in shard 0 | Correct. The simulated fleet still uses shard 0 |
 | Six races | Correct, but two rules were incomplete; see [the later seeds](bugs/seeds-from-one-million.md) |
+
+## Three checks of the simulator that were wider than needed
+
+| Check | It accepted | Now | What failed then |
+|---|---|---|---|
+| `OrderedEpochs` | Any rewrite of an unchanged record from epoch 3 on, after a takeover | Only by the primary of two epochs before, and not once the match has recovered | Seed 3016113. A primary that had missed an epoch renewed the record for a rival that did not wait. It now does so only if the next epoch has deposed it |
+| `P5` | A freeze of any length if the only host with room refused second processes | 15 s, and only while the process of the follower there hangs | Nothing |
+| `Recovery` | Changes of members for as long as one counted itself as isolated, up to 30 s | No host may do so for over 3 s after the last fault | Nothing |

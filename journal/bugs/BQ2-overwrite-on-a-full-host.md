@@ -23,5 +23,11 @@ The primary asks for an overwrite only if players still wait: 1 s after the firs
 **Cost.** A host at its capacity now [fills a second process](BQ3-whole-copy-after-each-drift.md), like any other. If its memory is really in use and no other host has room, a hung follower freezes the match for 15 s, and a drift for 1 s more.
 
 **What remains.** In that last case the primary can still die during the overwrite. The follower has then drifted, been preempted, or hung for 15 s, and counts as a failure under P6.
+`outvoted_process_survives_the_crash_of_the_primary_if_no_host_has_room` shows it, and is expected to fail. A fix would have to hold the changed pages elsewhere until the snapshot is complete. That needs memory or disk in proportion
+to them, which such a host may lack too, and a copy that verifies pages without a process.
+
+A background repair never overwrites. It is due if only the memory of the follower differs, and such a host refuses it for as long as it is full, with retries at most 5 minutes apart.
+Another host with room takes the copy instead (`follower_with_other_memory_is_replaced_on_another_host`). Without one, the follower keeps its process on purpose. It still reproduces all output, and two members cannot tell whose memory
+is damaged, so an overwrite would risk the match and gain nothing.
 
 **Tests.** `last_successor.rs` in the simulator, and `a_stalled_backup_on_a_full_host_keeps_its_process_during_its_copy` on real agents.

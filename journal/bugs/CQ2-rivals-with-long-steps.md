@@ -6,12 +6,21 @@
 
 **Cause.** A primary sends its rival nothing while it runs the step that shows that its process works. The rival took over for that silence, and ran such a step itself.
 
-**Open: the fix was undone.** In `412d9718`, a primary that had taken over from a stalled process waited for no step, which shortened the freeze to 1.2 s. A further independent test (CL1) showed that this loses a match:
-the long step of a healthy winner looks like a stall, and a loser whose process spins then overwrote the only working process, in 2 of 2 runs. That is worse than the freeze.
-Not tried: keep the other process until the first step of the new primary has finished.
+**Fix.** A member that is deposed in that step does not claim for silence while the step runs, since it could resume nothing. Afterwards its successor gets the same time for its own step, and half more, but at most 1.5 s beyond the end of the first.
+So a takeover needs a step that is much slower than the one before it, and the series ends. The rule only delays claims: each primary still runs its step before its log discards a process.
 
-Keepalives during the step were rejected. A long step looks like a spin, so they would need a timeout that is longer than any step, and a spinning winner would freeze the match for that time.
+A primary also counted the member from which it withheld the log as a missing quorum, and handed over after 1 s. That time no longer counts.
 
-**Test.** `rivals_with_long_steps_take_over_at_most_once_after_the_partition`, which is expected to fail.
+| Option | Result |
+|---|---|
+| No step after a takeover from a stalled process (`412d9718`) | Undone. The long step of a healthy winner looks like a stall, and a loser whose process spins overwrote the only working process (CL1) |
+| Keepalives during the step | A long step looks like a spin, so they need a timeout that exceeds any step, and a spinning winner freezes the match for that time |
+| Only no claim during the own step | Each member claims as soon as its step ends, which is always before that of the other. The series never ends |
+| Count a step that has just ended as the evidence | It saves 300 ms, but takes a second takeover, and weakens the evidence on which P6 rests |
 
-**CL2,** from the same test, is open too and has no test. The repair in place of a member whose discarded process still spins takes that process from the spare pool, and waits 10 s for it. The match froze for 10.8 s.
+**Cost.** If the successor spins, the match resumes after two and a half steps and 0.6 s.
+
+**What remains.** A step that ends while the claim of the other member is on its way discards that member's process, and it hands the match back about 10 ms later.
+
+**Tests.** `rivals_with_long_steps_take_over_at_most_once_after_the_partition` and `rival_that_spins_in_a_long_step_loses_the_match_to_the_other`.
+The second also showed that nothing replaced a primary whose process spins while it lists its pages. That now counts as blocked after 15 s, like a spin in a step.

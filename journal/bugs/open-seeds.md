@@ -62,7 +62,7 @@ They now count only from 1 s after a freeze, as they do after a takeover. Test: 
 - The only follower that spins after a slow tick cannot be told from one that still runs that tick. The former primary may return and agree with it, so this is the wait of TC1.
 - The 750 ms after a hang and a crash are 335 ms of detection and the copy of 32 MiB. A shorter detection would make every stall of a disk start a copy.
 
-## DR1, which stays
+## DR1, which [was fixed later](DR1-BQ4-learner-of-a-drifting-match.md)
 
 A match of three copies and 48 MiB that drifts every 1.3 s stayed at two members until the drift ended, on a cluster and in the simulator. Its learner is outvoted before a pass of memory digests has certified it.
 Each drift then renews the delay of 8 s before a background repair. A third member would be in the same state: it would store the log, and have no usable process.

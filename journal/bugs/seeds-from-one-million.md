@@ -71,12 +71,11 @@ Keeping the steps with output in a snapshot did not fix 2643534, whose match has
 ## Open
 
 `understudy-sim replay SEED --stored crates/understudy-sim/tests/simulation/open_failures.jsonl` runs each. Some fail only with the delays of a neighbouring seed.
+The seeds of [FS7](FS7-follower-without-a-file.md), and two of [TC1](TC1-absence-without-a-live-peer.md), have since been fixed.
 
 | Seed | Failures of 25 | What happens | Tried |
 |---|---|---|---|
 | 2180931 (NC1) | 9 | Two members. The damaged follower takes over while the primary is cut off, and wins one against one beside a former member. The record counts it as undecided | It failed 4 times before the follower [kept its process](CR8-BC5-copy-destroys-the-last-successor.md) during its copy. Without that process, the death of the primary loses the match |
-| 1080253, and probably 1878251 and 2458962 (FS7) | 11, 6, 3 | The primary starves or fails, and the follower cannot fetch a file from it | A hand-over to the follower. It must adopt the highest log with its files, and so resigned after 300 ms. Adopting its own log would discard the only other process |
-| 1454725, 1725291 (TC1) | 16, 23 | A vote waits up to 20 s for dead hosts, since the only live follower is absent for 4 to 5 s | Nothing. A primary that hears nobody must not decide, or an isolated one would overwrite the majority |
 | 2643534 with `--spinning-spares` (TC1) | 17 | A sole survivor waits for a former member that spins. The match has no player | Without output, nothing shows that the learner is behind and not in a long step |
 | 1968101 | 22 | After a vote of 15 s, 3 s without updates and a further takeover, one player needs over 3 s to find the primary | Nothing |
 | 2417019 | 3 | An urgent copy goes to a host that loses 10% of its packets, and advances too slowly | Nothing. Placement does not avoid lossy hosts |

@@ -251,6 +251,8 @@ pub fn run_with_spinning_variant(scenario: Scenario) -> Result<Outcome, Violatio
 
 /// Returns whether all matches have recovered, and reports one that is overdue.
 fn check_recovery(world: &mut World, calm_since: Time) -> bool {
+    let result = world.check_isolation_end(calm_since);
+    world.record_result(result);
     let mut has_recovered = true;
     for match_index in 0..world.matches.len() {
         let result = world.check_recovery(match_index, calm_since);

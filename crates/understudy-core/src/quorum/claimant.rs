@@ -189,11 +189,20 @@ impl Claimant {
             Stage::Fetching { source, .. }
                 if self.blocked_since.is_some_and(|since| now - since >= SILENCE_TIMEOUT) =>
             {
-                // A source without a process could only hand over again.
+                // A source without a process could only hand over again, and so could one that has just done so.
+                let has_resigned =
+                    matches!(
+                        state.arbiter.takeover_cause,
+                        Some(
+                            TakeoverCause::PrimaryStalled
+                                | TakeoverCause::ProcessUnusable
+                                | TakeoverCause::QuorumUnavailable
+                        )
+                    ) && state.configuration.members.last().is_some_and(|it| it.replica == source);
                 let can_lead = |it: &SealedMember| {
                     it.replica == source && it.reply.execution.process.is_some()
                 };
-                if self.sealed_members.iter().any(can_lead) {
+                if !has_resigned && self.sealed_members.iter().any(can_lead) {
                     self.enter_stage(now, state, Stage::Resigning { source, started_at: now });
                     return false;
                 }

@@ -39,6 +39,15 @@ struct LatestAppend {
     received_at: HostTime,
 }
 
+/// The wait of a member that was deposed in its probe step. Its successor is silent during a probe step too.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum ProbeWait {
+    /// The local process still runs `step`, so a takeover would resume nothing.
+    Running { step: Step, started_at: HostTime },
+    /// It has finished that step, and the successor has until `ends_at` for its own.
+    Finished { ends_at: HostTime },
+}
+
 #[derive(Debug)]
 pub(super) struct Follower {
     pub receiver: LogReceiver,
@@ -46,6 +55,7 @@ pub(super) struct Follower {
     pub former_learners: Vec<Member>,
     /// When the record last changed, if the primary is the member that this one had just replaced for its silence.
     pub rival_seen_at: Option<HostTime>,
+    pub probe_wait: Option<ProbeWait>,
     started_at: HostTime,
     latest_append: Option<LatestAppend>,
     /// When the primary was last heard, or this follower began to listen.
@@ -90,6 +100,7 @@ impl Follower {
             receiver: LogReceiver::Unmatched(state.log.get_end().position),
             former_learners: Vec::new(),
             rival_seen_at: None,
+            probe_wait: None,
             started_at: now,
             latest_append: None,
             last_received_at: now,
@@ -331,7 +342,9 @@ impl Follower {
         environment: &mut impl Environment,
     ) -> Option<Completion> {
         self.suspicion.iter_mut().for_each(|suspicion| suspicion.observe_opinions(now));
-        let verdict = self.watch_primary(now, state, environment);
+        self.update_probe_wait(now, state);
+        let verdict = (self.watch_primary(now, state, environment))
+            .filter(|cause| *cause != TakeoverCause::PrimarySilent || self.probe_wait.is_none());
         self.has_verdict = verdict.is_some();
         self.confirm_digests(state);
         self.advance_batch(now, state);
@@ -347,6 +360,23 @@ impl Follower {
         };
         (state.arbiter.confirmed_at > Some(self.last_received_at + timeout))
             .then_some(Completion::Retired)
+    }
+
+    /// Gives the successor the time that the local probe step has taken, and half more, since hosts differ in speed.
+    fn update_probe_wait(&mut self, now: HostTime, state: &ReplicaState) {
+        let Some(wait) = self.probe_wait else { return };
+        self.probe_wait = state.process.as_ref().and_then(|process| match wait {
+            ProbeWait::Running { step, started_at }
+                if process.is_idle() || process.get_executed_step() >= step =>
+            {
+                let timeout = state.settings.get_silence_timeout() + (now - started_at) * 3 / 2;
+                // A stop of the local process may have made the step seem arbitrarily long.
+                let ends_at = (self.started_at + timeout).min(now + RIVALRY_DELAY);
+                Some(ProbeWait::Finished { ends_at })
+            }
+            ProbeWait::Finished { ends_at } if now >= ends_at => None,
+            _ => Some(wait),
+        });
     }
 
     /// Returns the silence that the delays of the primary explain. Its lease follows its response time, and no successor

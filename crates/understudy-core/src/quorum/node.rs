@@ -11,7 +11,7 @@ use understudy_protocol::time::HostTime;
 
 use super::claimant::Claimant;
 use super::environment::{ArbiterOperation, ArbiterReply, Completion, Environment, Settings};
-use super::follower::Follower;
+use super::follower::{Follower, ProbeWait};
 use super::log::MalformedEntry;
 use super::primary::{DriftSteps, Primary};
 use super::snapshot::{Snapshot, SnapshotError};
@@ -199,6 +199,10 @@ impl Node {
             if matches!(&self.role, Role::Primary(primary) if primary.has_waited_for_leases(now)) {
                 state.returned_epoch = state.returned_epoch.max(previous.epoch);
             }
+            let running_probe = match &self.role {
+                Role::Primary(primary) => primary.find_running_probe(state),
+                _ => None,
+            };
             state.timers = Default::default();
             state.drop_unstored_entries();
             self.role = match &self.role {
@@ -214,6 +218,8 @@ impl Node {
                 }
                 role => {
                     let mut follower = Follower::new(now, state);
+                    follower.probe_wait = running_probe
+                        .map(|(step, started_at)| ProbeWait::Running { step, started_at });
                     if let Role::Primary(primary) = role {
                         follower.former_learners =
                             (primary.list_voting_learners())
@@ -230,7 +236,8 @@ impl Node {
                             let has_rival = previous.cause == ReconfigurationCause::PrimaryLost
                                 && previous.members.last() == Some(configuration.get_primary());
                             follower.rival_seen_at = has_rival.then_some(now);
-                            state.rival_epoch = Some(configuration.epoch);
+                            state.rival_epoch = Some(configuration.epoch)
+                                .filter(|epoch| *epoch == previous.epoch.get_next());
                         }
                     }
                     Role::Follower(Box::new(follower))

@@ -44,7 +44,7 @@ pub(super) struct ReplicaState {
     pub returned_epoch: Epoch,
     /// The latest epoch whose primary may start a generation on the word of this replica.
     pub closed_epoch: Epoch,
-    /// The latest epoch that has deposed this replica while it heard no member.
+    /// The latest epoch that has deposed this replica while it heard no member, if it directly followed its own.
     pub rival_epoch: Option<Epoch>,
     /// The number of acknowledgements that it has sent.
     pub report_count: u64,

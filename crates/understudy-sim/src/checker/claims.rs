@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use understudy_protocol::ids::Epoch;
+use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, ReconfigurationCause};
 
 use super::members::{VERIFIED_COPY_COUNT, check_quorum};
 use super::placement::count_close_pairs;
-use super::{Violation, check};
+use super::{MatchHistory, Violation, check};
 use crate::runner::RecordKind;
 use crate::world::World;
 
@@ -32,18 +32,25 @@ fn has_all_members(record: &MatchRecord, other: &MatchRecord) -> bool {
     other.list_members().all(|member| record.list_members().any(|it| it == member))
 }
 
+/// Returns whether `record` rewrites the record of a primary that has taken its match back, during a fault.
+fn is_renewal_permitted(history: &MatchHistory, record: &MatchRecord) -> bool {
+    let is_earlier_term = |(epoch, primary): &(Epoch, ReplicaId)| {
+        (epoch.get_next().get_next(), *primary) == (record.epoch, record.primary.replica)
+    };
+    !history.is_settled
+        && record.cause == ReconfigurationCause::PrimaryLost
+        && history.epoch_primaries.iter().any(is_earlier_term)
+}
+
 /// Returns whether `record` may replace `previous`.
-fn is_successor(previous: &MatchRecord, record: &MatchRecord) -> bool {
+fn is_successor(history: &MatchHistory, previous: &MatchRecord, record: &MatchRecord) -> bool {
     let is_next_epoch = record.epoch == previous.epoch.get_next()
         && has_all_members(previous, record)
         && has_all_members(record, previous);
-    // Only a primary that has taken its match back, in two takeovers, rewrites a record.
-    let may_be_renewal =
-        record.cause == ReconfigurationCause::PrimaryLost && record.epoch >= Epoch(3);
     let is_change_within_epoch = (record.epoch, &record.primary)
         == (previous.epoch, &previous.primary)
         && record.end.is_none()
-        && (record != previous || may_be_renewal);
+        && (record != previous || is_renewal_permitted(history, record));
     previous.end.is_none() && (is_next_epoch || is_change_within_epoch)
 }
 
@@ -80,8 +87,9 @@ impl World {
     /// Checks a `record` that the arbiter is about to store.
     pub fn check_claim(&self, match_index: usize, record: &MatchRecord) -> Result<(), Violation> {
         let (previous, members) = (self.arbiter.get_record(match_index), self.find_members(record));
+        let history = &self.matches[match_index].history;
         check!(
-            previous.map_or(record.epoch == Epoch(1), |it| is_successor(it, record)),
+            previous.map_or(record.epoch == Epoch(1), |it| is_successor(history, it, record)),
             OrderedEpochs,
             "{record:?} follows {previous:?}"
         );
@@ -115,6 +123,7 @@ impl World {
         let history = &mut self.matches[match_index].history;
         let followers = record.list_followers().map(|member| member.replica).collect();
         history.epoch_followers.push((record.epoch, followers));
+        history.epoch_primaries.push((record.epoch, record.primary.replica));
         history.reconfiguration_count += u64::from(kind.is_reconfiguration());
     }
 

@@ -90,16 +90,28 @@ impl World {
         self.can_answer(slot) && slot.has_process() && !slot.is_stopped(self.now)
     }
 
-    /// Returns whether a snapshot can travel from `source` to another host. TCP is too slow on a lossy link.
-    fn can_copy_from(&self, source: usize) -> bool {
+    /// Lists the hosts to which a snapshot can travel from `source`. TCP is too slow on a lossy link.
+    fn list_copy_targets(&self, source: usize) -> impl Iterator<Item = usize> {
         let accepts_transfers = |host: usize| self.hosts[host].transfers_stalled_until <= self.now;
-        accepts_transfers(source)
-            && (0..self.hosts.len()).any(|host| {
-                host != source
-                    && self.is_host_usable(host)
-                    && accepts_transfers(host)
-                    && !self.hosts[host].refuses_second_processes
-                    && self.list_impairments(&[source, host]).next().is_none()
+        (0..self.hosts.len()).filter(move |&host| {
+            host != source
+                && accepts_transfers(source)
+                && self.is_host_usable(host)
+                && accepts_transfers(host)
+                && self.list_impairments(&[source, host]).next().is_none()
+        })
+    }
+
+    /// Returns whether the only possible copy would overwrite the process of a follower that hangs and may resume.
+    fn is_overwrite_delayed(&self, match_index: usize) -> bool {
+        let members = self.list_members(match_index);
+        let Some((primary, followers)) = members.split_first() else { return false };
+        let mut followers = followers.iter().map(|slot| &self.slots[*slot]);
+        !followers.clone().any(|slot| self.can_execute(slot))
+            && followers.any(|slot| {
+                slot.has_process()
+                    && self.hosts[slot.host].refuses_second_processes
+                    && self.list_copy_targets(self.slots[*primary].host).eq([slot.host])
             })
     }
 
@@ -131,7 +143,8 @@ impl World {
             && members().filter(|slot| self.can_answer(slot)).count()
                 >= get_seal_quorum_size(member_slots.len())
             && !self.is_loss_permitted(&member_slots)
-            && (!needs_transfer || executors.iter().all(|slot| self.can_copy_from(slot.host)))
+            && (!needs_transfer
+                || executors.iter().all(|slot| self.list_copy_targets(slot.host).next().is_some()))
     }
 
     /// Returns whether processes differ, no two that run agree, and a replica that could decide is absent.
@@ -196,7 +209,9 @@ impl World {
         }
         let (is_promised, is_vote_delayed) = (
             self.is_resumption_promised(match_index),
-            self.is_vote_delayed(match_index) || self.is_step_undecided(match_index),
+            self.is_vote_delayed(match_index)
+                || self.is_step_undecided(match_index)
+                || self.is_overwrite_delayed(match_index),
         );
         let history = &mut self.matches[match_index].history;
         history.vote_delayed_at.take_if(|_| !is_promised);
@@ -342,13 +357,7 @@ impl World {
                 members[index]
             );
             // It asks to leave until then, and a host that has noticed the end sooner can replace it.
-            let agent = slot.get_replica().get_node().get_identity().host.agent;
-            check!(
-                (self.hosts[slot.host].agent.iter())
-                    .all(|it| it.placement.list_isolated_agents().all(|(it, _)| it != agent)),
-                Recovery,
-                "member {index} has not noticed that it reaches the arbiter again"
-            );
+            self.check_arbiter_access(slot.host)?;
         }
         let host_count = self.hosts.iter().filter(|host| host.accepts_any_member()).count();
         let member_count = state.plan.copies.get_member_count();
@@ -366,6 +375,21 @@ impl World {
             state.slots
         );
         Ok(())
+    }
+
+    fn check_arbiter_access(&self, host: usize) -> Result<(), Violation> {
+        let is_isolated = self.hosts[host].agent.as_ref().is_some_and(|agent| {
+            agent.placement.list_isolated_agents().any(|(it, _)| it == agent.identity.agent)
+        });
+        check!(!is_isolated, Recovery, "host {host} has not noticed that it reaches the arbiter");
+        Ok(())
+    }
+
+    /// Checks that no host counts itself as isolated for over `RESUMPTION_LIMIT` after `calm_since`.
+    pub fn check_isolation_end(&self, calm_since: Time) -> Result<(), Violation> {
+        (0..self.hosts.len())
+            .filter(|_| self.now - calm_since > RESUMPTION_LIMIT)
+            .try_for_each(|host| self.check_arbiter_access(host))
     }
 
     /// Forbids further changes of the members of every match that plays.

@@ -98,6 +98,8 @@ pub(crate) struct MatchHistory {
     console: Vec<u8>,
     /// The followers in the latest record of each epoch.
     epoch_followers: Vec<(Epoch, Vec<ReplicaId>)>,
+    /// The primary in each record.
+    epoch_primaries: Vec<(Epoch, ReplicaId)>,
     /// The `noise_hash` of the members when they last had the same, or of the last two that have committed a step.
     common_noise_hash: u64,
     /// The intact members that must outvote a damaged process.

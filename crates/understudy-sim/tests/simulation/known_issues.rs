@@ -1,9 +1,9 @@
 //! Tests of the behaviour that an open bug prevents. Each must fail with the id of its bug.
 
-use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{Copies, Fault, Scenario, SpareDamage};
 use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Outcome, Violation, create_spinning_variant};
 
 use crate::fleet::list_late_seeds;
 use crate::isolated_hosts::{plan_arbiter_partition, run_early_crashes};
@@ -104,27 +104,42 @@ fn damaged_primary_of_two_members_is_replaced() {
     assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "NC1: the damaged copy wins");
 }
 
-/// Runs the line of `open_failures.jsonl` for `seed`, and panics with `issue_id` and the property that it violates.
+/// Runs the line of `open_failures.jsonl` for `seed` after `configure`, and panics with `issue_id` and the first violation.
 /// Any change of the protocol shifts the race, so it runs with the delays of the next seeds too.
-fn run_open_failure(issue_id: &str, seed: u64) {
+fn run_open_failure(issue_id: &str, seed: u64, configure: fn(Scenario) -> Scenario) {
     let lines = include_str!("open_failures.jsonl").lines();
     let mut scenarios = lines.map(|line| serde_json::from_str::<Scenario>(line).unwrap());
-    let scenario = scenarios.find(|it| it.seed == seed).unwrap();
+    let scenario = configure(scenarios.find(|it| it.seed == seed).unwrap());
     for seed in seed..seed + 100 {
-        if let Err(violation) = run_with_trace(Scenario { seed, ..scenario.clone() }) {
-            panic!("{issue_id}: {violation}");
+        if let Err(Violation { property, message, .. }) =
+            run_with_trace(Scenario { seed, ..scenario.clone() })
+        {
+            panic!("{issue_id}: {property:?}: {message}");
         }
     }
 }
 
+/// The same faults with a stopped process pass, so the freeze is the wait for the one that spins.
 #[test]
-#[should_panic(expected = "FS7: P5 is violated")]
-fn follower_that_lacks_a_file_replaces_a_starved_primary() {
-    run_open_failure("FS7", 1_080_253);
+#[should_panic(expected = "TC1: P5: match 0 has committed nothing")]
+fn sole_survivor_without_output_does_not_wait_for_a_former_member_that_spins() {
+    run_open_failure("the control", 2_643_534, |scenario| scenario);
+    run_open_failure("TC1", 2_643_534, |scenario| create_spinning_variant(&scenario).unwrap());
+}
+
+/// The same faults without the last, which makes one host lose packets, pass.
+#[test]
+#[should_panic(expected = "SS9: P5: match 0 has committed nothing")]
+fn urgent_copy_avoids_a_host_that_loses_packets() {
+    run_open_failure("the control", 2_417_019, |mut scenario| {
+        scenario.faults.pop();
+        scenario
+    });
+    run_open_failure("SS9", 2_417_019, |scenario| scenario);
 }
 
 #[test]
-#[should_panic(expected = "TC1: P5 is violated")]
-fn vote_ends_after_15_s_although_the_only_live_follower_pauses() {
-    run_open_failure("TC1", 1_454_725);
+#[should_panic(expected = "SS9: P5: player")]
+fn player_finds_the_primary_within_3_s_after_a_long_freeze() {
+    run_open_failure("SS9", 1_968_101, |scenario| scenario);
 }

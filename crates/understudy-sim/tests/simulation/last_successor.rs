@@ -49,3 +49,25 @@ fn process_that_cannot_resume_the_match_is_overwritten_if_no_host_has_room() {
     assert_freeze(&run_on_full_host(2, &[hang]), 17_500);
     assert_freeze(&run_on_full_host(2, &[plan_fault(FAULT_TIME, Backup, Fault::Drift, 0)]), 3_000);
 }
+
+#[test]
+fn follower_with_other_memory_is_replaced_on_another_host() {
+    let faults = [
+        plan_fault(FAULT_TIME, Backup, Fault::RefuseSecondProcesses, 0),
+        plan_fault(FAULT_TIME, Backup, Fault::DamageMemory, 0),
+    ];
+    let outcomes = run_choices(&[Copies::Two], 3, &faults, |_| {});
+    assert_each(&outcomes, |it| it.member_hosts[1] != it.get_initial_record().member_hosts[1]);
+    assert_freeze(&outcomes, 300);
+}
+
+#[test]
+#[should_panic(expected = "BQ2: the overwrite loses the match")]
+fn outvoted_process_survives_the_crash_of_the_primary_if_no_host_has_room() {
+    let faults = [
+        plan_fault(FAULT_TIME, Backup, Fault::Drift, 0),
+        plan_fault(FAULT_TIME + 1_700, Primary, Fault::Restart { keeps_disk: true }, 100),
+    ];
+    let outcomes = run_on_full_host(2, &faults);
+    assert!(outcomes.iter().all(|it| !it.is_lost), "BQ2: the overwrite loses the match");
+}

@@ -9,6 +9,7 @@ mod drift;
 mod dropped_records;
 mod fleet;
 mod former_members;
+mod frequent_drift;
 mod gateways;
 mod isolated_hosts;
 mod known_issues;

@@ -52,3 +52,23 @@ fn damaged_process_does_not_win_in_the_stored_scenarios_of_votes() {
         assert!(!outcome.is_primary_damaged, "{outcome:?}");
     }
 }
+
+/// Runs the stored scenario of each of `seeds` with the delays of 25 seeds, since only some of those show its race.
+fn check_with_other_delays(seeds: &[u64]) {
+    let scenarios = list_scenarios();
+    for seed in seeds {
+        let scenario = scenarios.iter().find(|it| it.seed == *seed).unwrap();
+        let campaign = run_seeds(*seed..seed + 25, 2, |seed| Scenario { seed, ..scenario.clone() });
+        assert_eq!(campaign.failures, []);
+    }
+}
+
+#[test]
+fn follower_that_lacks_a_file_replaces_a_primary_that_starves_or_has_no_process() {
+    check_with_other_delays(&[1_080_253, 1_878_251, 2_458_962]);
+}
+
+#[test]
+fn vote_ends_after_15_s_although_the_only_live_follower_is_cut_off() {
+    check_with_other_delays(&[1_454_725, 1_725_291]);
+}

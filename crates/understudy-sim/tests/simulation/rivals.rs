@@ -1,5 +1,6 @@
 //! Two members that have deposed each other in a partition, and a further fault of the winner.
 
+use understudy_protocol::replication::TakeoverCause;
 use understudy_sim::scenario::Target::{Host, Primary};
 use understudy_sim::scenario::{Copies, Direction, Fault, Impairment, MEBIBYTE, Remote};
 use understudy_sim::time::MILLISECOND;
@@ -56,7 +57,7 @@ fn loser_waits_for_the_copy_of_the_winner_only_while_that_is_alive() {
 #[test]
 fn successor_whose_process_fails_does_not_overwrite_the_process_of_the_former_primary() {
     let isolation = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
-    // Nothing detects a process that lists its pages for ever, so the match then resumes only with the kill.
+    // A process may list its pages for 15 s, so the match resumes from a spin only with the kill.
     for (failure, max_freeze) in
         [(Fault::StopProcess, 2_500), (Fault::SpinProcess, 5_000), (Fault::KillProcess, 2_500)]
     {
@@ -76,22 +77,45 @@ fn successor_whose_process_fails_does_not_overwrite_the_process_of_the_former_pr
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "CQ2: repeated takeovers")]
-    fn rivals_with_long_steps_take_over_at_most_once_after_the_partition() {
+#[test]
+fn rivals_with_long_steps_take_over_at_most_once_after_the_partition() {
+    for step_milliseconds in [700, 1_200] {
         for heal_delay in (1_500..=3_500).step_by(500) {
             let faults = [plan_fault(PARTITION_TIME, Primary, PAIR_PARTITION, heal_delay)];
             let outcomes = run_choices(&[Copies::Two], 2, &faults, |scenario| {
-                scenario.matches[0].step_duration = 700 * MILLISECOND;
+                scenario.matches[0].step_duration = step_milliseconds * MILLISECOND;
             });
             for outcome in &outcomes {
                 let times = list_takeover_times(outcome);
                 let later_times = times.iter().filter(|time| **time > PARTITION_TIME + heal_delay);
-                assert!(later_times.count() <= 1, "CQ2: repeated takeovers at {times:?}");
+                assert!(later_times.count() <= 1, "repeated takeovers at {times:?}");
             }
+        }
+    }
+}
+
+/// The other process continues the match before the spin ends.
+#[test]
+fn rival_that_spins_in_a_long_step_loses_the_match_to_the_other() {
+    for spinning_host in [0, 1] {
+        for heal_delay in (1_500..=3_500).step_by(500) {
+            let heal_time = PARTITION_TIME + heal_delay;
+            let faults = [
+                plan_fault(PARTITION_TIME, Primary, PAIR_PARTITION, heal_delay),
+                plan_fault(heal_time - 100, Host(spinning_host), Fault::SpinProcess, 20_000),
+            ];
+            let outcomes = run_choices(&[Copies::Two], 2, &faults, |scenario| {
+                scenario.matches[0].step_duration = 400 * MILLISECOND;
+            });
+            assert_each(&outcomes, |it| it.member_hosts[0] != spinning_host);
+            assert_each(&outcomes, |it| {
+                list_takeover_times(it).iter().filter(|time| **time > heal_time).count() <= 2
+            });
+            // A primary that has no rival is replaced for a spin only after 15 s.
+            assert_each(&outcomes, |it| {
+                !it.takeover_causes.contains(&TakeoverCause::PrimarySilent)
+                    || it.longest_gap <= (heal_delay + 2_500) * MILLISECOND
+            });
         }
     }
 }

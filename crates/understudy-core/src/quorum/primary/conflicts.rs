@@ -8,7 +8,7 @@ use super::Primary;
 use super::progress::{Condition, Progress, Stream};
 use crate::quorum::environment::Environment;
 use crate::quorum::state::ReplicaState;
-use crate::quorum::timers::Timer;
+use crate::quorum::timers::{LATE_STEP_TIMEOUT, Timer};
 
 impl Primary {
     /// Returns the last step of the common prefix of both logs, if the process of `member` has run later steps.
@@ -40,6 +40,14 @@ impl Primary {
         let has_conflict = self.followers.iter().any(|it| self.has_conflict(state, it));
         self.probe_step = (state.process.as_ref().filter(|_| has_conflict))
             .map(|process| self.probe_step.unwrap_or(process.get_executed_step().get_next()));
+    }
+
+    /// Returns the probe step and the time of its start, if the local process runs it.
+    pub fn find_running_probe(&self, state: &ReplicaState) -> Option<(Step, HostTime)> {
+        let process = state.process.as_ref().filter(|process| !process.is_idle())?;
+        let late_at = state.timers.get_deadline(Timer::LateStep)?;
+        let started_at = HostTime(late_at.0.saturating_sub(LATE_STEP_TIMEOUT.as_nanos() as u64));
+        self.probe_step.filter(|step| *step > process.get_executed_step()).zip(Some(started_at))
     }
 
     pub fn needs_probe_step(&self, state: &ReplicaState) -> bool {

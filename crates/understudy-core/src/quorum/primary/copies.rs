@@ -55,6 +55,8 @@ pub(super) struct Copies {
     rejected_learner: Option<ReplicaId>,
     /// The hosts of the latest urgent copies since one was delivered, the latest last. The oldest is forgotten.
     attempted_agents: SmallVec<[AgentId; 4]>,
+    /// Whether the latest urgent repair went to a learner.
+    has_repaired_learner: bool,
     /// Whether the driver has asked for the first follower of a new match.
     is_start_requested: bool,
 }
@@ -371,6 +373,25 @@ impl Primary {
         departing.get(learners.count()).copied()
     }
 
+    /// Returns whether `follower` is a learner that has drifted, and for which the record has a vacancy. If the
+    /// program keeps drifting, only an urgent repair lets it verify, and so become a member.
+    fn is_drifted_candidate(
+        &self,
+        now: HostTime,
+        state: &ReplicaState,
+        follower: &Progress,
+    ) -> bool {
+        let staying_members =
+            self.list_members().filter(|it| match self.describe_candidate(now, it).tenure {
+                Some(Tenure::Replaceable(Some(target))) => target != follower.get_id(),
+                tenure => tenure == Some(Tenure::Staying),
+            });
+        self.is_learner(follower)
+            && follower.comparison.is_output_outvoted()
+            && follower.departure.is_none()
+            && staying_members.count() + 1 < state.settings.member_count
+    }
+
     fn needs_learner(&self, now: HostTime, state: &ReplicaState, is_urgent: bool) -> bool {
         self.count_vacancies(now, state, is_urgent) > 0
             || self.find_migrating_member(state, is_urgent).is_some()
@@ -565,6 +586,10 @@ impl Primary {
             .filter(|it| environment.get_health(it.member.host.agent) != PeerHealth::Failed)
             .filter(|it| self.may_overwrite(state, it))
             .collect();
+        // A learner verifies only after a claim, so it takes turns with the members.
+        let is_learner_turn = is_urgent
+            && !self.copies.has_repaired_learner
+            && environment.get_host_report().is_arbiter_answering;
         let repairable = (targets.iter().copied())
             .filter(|it| it.needs_snapshot() && (is_urgent || it.departure.is_none()))
             .filter(|it| {
@@ -574,7 +599,14 @@ impl Primary {
             })
             .min_by_key(|it| {
                 let is_last = self.is_last_successor(state, it.get_id());
-                (it.has_failed_copy, it.departure.is_some(), self.is_learner(it), is_last)
+                let has_turn = is_learner_turn && self.is_drifted_candidate(now, state, it);
+                (
+                    it.has_failed_copy,
+                    it.departure.is_some(),
+                    !has_turn,
+                    self.is_learner(it),
+                    is_last,
+                )
             });
         let describe_repair = |follower: &Progress| {
             (follower.member.clone(), Some(follower.execution.map(|it| it.snapshot_count)))
@@ -605,6 +637,9 @@ impl Primary {
                 .min_by_key(|(member, _)| agents.iter().position(|it| *it == member.host.agent));
         }
         self.copies.record_attempt(target.as_ref().map(|(member, _)| member.host.agent), is_urgent);
+        if let Some((member, _)) = target.as_ref().filter(|_| is_urgent) {
+            self.copies.has_repaired_learner = !self.quorum.is_possible_member(member.replica);
+        }
         if let Some(follower) = target.as_ref().and_then(|it| self.find_follower_mut(it.0.replica))
         {
             follower.copy_requested_at.get_or_insert(now);

@@ -82,6 +82,10 @@ impl Votes {
         self.output.is_some_and(|vote| vote.is_dispute)
     }
 
+    pub fn is_step_late(&self) -> bool {
+        self.output.is_some_and(|vote| !vote.is_dispute)
+    }
+
     pub fn get_overtaken_time(&self) -> Option<HostTime> {
         self.output?.overtaken_at
     }

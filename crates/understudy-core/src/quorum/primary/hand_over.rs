@@ -117,13 +117,19 @@ impl Primary {
         };
         // The operator expects the follower that listings show as the backup, which is the first one.
         let is_migrating = state.departure.as_ref().is_some_and(Departure::is_migration);
+        // A member that cannot fetch a file from this host continues without that record, which is not released.
+        let has_failed = self.authority == Authority::Refuted
+            || self.blocked_since.is_some()
+            || (self.frozen_since.is_some() && self.votes.is_step_late());
         self.list_members()
-            .filter(|it| is_capable(it) && predicate(it) && it.blocked_since.is_none())
+            .filter(|it| it.blocked_since.is_none() || (has_failed && it.lacks_file()))
+            .filter(|it| is_capable(it) && predicate(it))
             .filter(|it| it.condition != Condition::Gone && it.is_answering())
             .max_by_key(|it| {
                 let is_intact = it.comparison.is_certified && !it.comparison.is_outvoted();
                 let is_backup = self.backup == Some(it.get_id()) && !is_migrating;
                 (
+                    it.blocked_since.is_none(),
                     it.host.is_arbiter_answering,
                     is_intact,
                     it.departure.is_none(),
@@ -193,7 +199,9 @@ impl Primary {
             != state.configuration.counts.undecided_count
             && !self.has_verifier()
             && !environment.get_host_report().is_arbiter_answering;
-        let is_frozen = is_frozen || awaits_arbiter;
+        // A member from which the log is withheld takes over by itself if the probe step lasts.
+        let is_frozen = (is_frozen || awaits_arbiter)
+            && !self.list_members().any(|it| self.endangers_process(state, it));
         self.frozen_since = is_frozen.then(|| self.frozen_since.unwrap_or(now));
         // No vote can overturn the binding entry, so one member that has reproduced it suffices.
         let is_overtaken = self.authority == Authority::Pending

@@ -215,10 +215,14 @@ impl Progress {
         self.get_received_offset().min(self.missing_file_offset.unwrap_or(u64::MAX))
     }
 
+    pub fn lacks_file(&self) -> bool {
+        self.missing_file_offset.is_some()
+    }
+
     /// Returns whether it can count for a commit.
     pub fn can_store_log(&self) -> bool {
         (self.condition == Condition::Responsive
-            || (self.condition == Condition::Stalled && self.missing_file_offset.is_none()))
+            || (self.condition == Condition::Stalled && !self.lacks_file()))
             && self.stream != Stream::NeedsSnapshot
     }
 
