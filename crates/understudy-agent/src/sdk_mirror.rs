@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
-use understudy_arbiter::Versioned;
+use understudy_arbiter::{ArbiterError, Versioned};
 use understudy_core::replica::{Replica, ReplicaEvent};
 use understudy_matchmaking::{Lifecycle, MatchStore, StoreError};
 use understudy_operator::api::{Counter, Phase, ValueList};
-use understudy_protocol::agones::{Attributes, GameServerState, SdkReport, SdkUpdate};
+use understudy_protocol::agones::{self, Attributes, GameServerState, SdkReport, SdkUpdate};
 use understudy_protocol::records::MatchDescriptor;
 
 use crate::host::Host;
@@ -65,6 +65,58 @@ pub(crate) async fn store_report(
         Ok(())
     };
     store.update_lifecycle(&descriptor.name, descriptor.id, merge).await
+}
+
+/// Gives the lifecycle of an ended match the attributes of `report`, if it has earlier ones. Returns the stored
+/// lifecycle, or `None` if the arbiter lacks the match, or has another lifecycle under its name than was read.
+///
+/// It makes one attempt, since the lifecycle of an earlier match with the name can stay until a recovery has ended.
+pub(crate) async fn restore_final_report(
+    store: &MatchStore,
+    descriptor: &MatchDescriptor,
+    report: &SdkReport,
+) -> Result<Option<Lifecycle>, ArbiterError> {
+    let restoration = async {
+        let current = store.read_lifecycle(&descriptor.name, descriptor.id).await?;
+        let mut next = current.value.clone();
+        // This state leaves the phase unchanged, so an ended match causes no event and gets no slot.
+        let report = SdkReport { state: GameServerState::Scheduled, ..report.clone() };
+        merge_report(&mut next, &report, &descriptor.labels);
+        if next == current.value {
+            return Ok(Some(next));
+        }
+        match store.swap_lifecycle(&descriptor.name, descriptor.id, &current, next).await {
+            // It was not stored before the loss either.
+            Err(StoreError::Invalid(_)) => Ok(Some(current.value)),
+            result => Ok(result?.map(|stored| stored.value)),
+        }
+    };
+    match restoration.await {
+        Err(StoreError::Arbiter(error)) => Err(error),
+        result => Ok(result.ok().flatten()),
+    }
+}
+
+/// Returns a report from which [`restore_final_report`] restores the attributes of `lifecycle`, if a program has set any.
+pub(crate) fn extract_report(lifecycle: Lifecycle) -> Option<SdkReport> {
+    let attributes = Attributes {
+        labels: lifecycle.labels,
+        annotations: lifecycle.annotations,
+        counters: (lifecycle.counters.into_iter())
+            .map(|(name, it)| (name, agones::Counter { count: it.count, capacity: it.capacity }))
+            .collect(),
+        lists: (lifecycle.lists.into_iter())
+            .map(|(name, it)| (name, agones::List { capacity: it.capacity, values: it.values }))
+            .collect(),
+    };
+    (lifecycle.sdk_version > 0).then_some(SdkReport {
+        version: lifecycle.sdk_version,
+        state: GameServerState::Scheduled,
+        has_been_ready: true,
+        awaited_version: None,
+        allocation_count: lifecycle.allocation_count,
+        attributes,
+    })
 }
 
 async fn mirror_reports(

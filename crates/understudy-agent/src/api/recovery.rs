@@ -18,6 +18,7 @@ use super::ApiState;
 use super::error::ApiResult;
 use super::saved_records::save_running_records;
 use crate::results::SavedRecord;
+use crate::sdk_mirror::restore_final_report;
 
 /// The interval at which an agent looks for shards that are new to it, and for the end of a recovery.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -239,7 +240,10 @@ async fn restore_copies(
     let member_ids = HashSet::<_>::from_iter(members.iter().map(|it| it.record.descriptor.id));
     for (saved, copy) in loaded {
         match saved {
-            Some(saved) if saved.record.descriptor.arbiter_shard != shard_index => {}
+            // Shard 0 has the attributes of all matches.
+            Some(saved)
+                if saved.record.descriptor.arbiter_shard != shard_index
+                    && (shard_index != 0 || saved.final_report.is_none()) => {}
             Some(saved) => pending.push((saved, copy)),
             // A member requests the reconciler itself, for a gap and at its end.
             None if member_ids.contains(&copy.get_id()) => {}
@@ -253,8 +257,9 @@ async fn restore_copies(
     let mut backoff = Backoff::new();
     while !pending.is_empty() {
         let chunk = Vec::from_iter(pending.drain(..pending.len().min(MAX_CONCURRENT_MATCH_COUNT)));
-        let restorations =
-            chunk.iter().map(|(saved, copy)| restore_copy(state, arbiter, copy, saved));
+        let restorations = chunk
+            .iter()
+            .map(|(saved, copy)| restore_copy_with_attributes(state, arbiter, copy, saved));
         let results = futures_util::future::join_all(Vec::from_iter(restorations)).await;
         let mut latest_error = None;
         for (result, (saved, copy)) in results.into_iter().zip(chunk) {
@@ -275,6 +280,25 @@ async fn restore_copies(
         }
     }
     changed_copies
+}
+
+/// Whoever reads the restored end finds no earlier attributes. Those of a match without a record must follow it.
+async fn restore_copy_with_attributes(
+    state: &ApiState,
+    arbiter: &Arbiter,
+    copy: &Arc<MatchCopy>,
+    saved: &SavedRecord,
+) -> ApiResult<bool> {
+    let restore_attributes = || async {
+        let Some(report) = saved.final_report.as_ref().filter(|_| !saved.is_removed) else {
+            return Ok(true);
+        };
+        let restoration = restore_final_report(state.get_store(), &saved.record.descriptor, report);
+        restoration.await.map(|lifecycle| lifecycle.is_some())
+    };
+    let has_attributes = restore_attributes().await?;
+    Ok(restore_copy(state, arbiter, copy, saved).await?
+        && (has_attributes || restore_attributes().await?))
 }
 
 async fn restore_copy(

@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{RecordEvidence, Versioned};
+use understudy_matchmaking::Lifecycle;
 use understudy_protocol::ids::{MatchId, Revision};
 use understudy_protocol::records::{MatchRecord, Member};
 use understudy_results::MatchCopy;
@@ -15,6 +17,7 @@ use super::error::ApiResult;
 use crate::clock::read_wall_time;
 use crate::disk::FILE_TIMEOUT;
 use crate::results::SavedRecord;
+use crate::sdk_mirror::{extract_report, restore_final_report};
 
 /// The interval at which the changed records of members are saved. Each takes three syncs.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -124,14 +127,27 @@ impl ApiState {
         age.await.is_ok_and(|age| age.is_none_or(|age| age >= max_age))
     }
 
-    /// Writes the ended record `stored` to `copy`.
+    /// Writes the ended record `stored` to `copy`, with the final attributes of its match. It first restores those
+    /// of `previous`, which is what `copy` has.
     pub(super) async fn save_record(
         &self,
         copy: &Arc<MatchCopy>,
         Versioned { value, revision }: Versioned<MatchRecord>,
+        previous: Option<&SavedRecord>,
     ) -> anyhow::Result<()> {
+        let (store, descriptor) = (self.get_store(), &value.descriptor);
+        let lifecycle = match previous.filter(|it| it.record.end.is_some()) {
+            Some(SavedRecord { final_report: None, .. }) => Lifecycle::default(),
+            Some(SavedRecord { final_report: Some(report), .. }) => {
+                let restored = restore_final_report(store, descriptor, report).await?;
+                restored.context("the arbiter has not taken the final attributes")?
+            }
+            None => store.read_lifecycle(&descriptor.name, descriptor.id).await?.value,
+        };
+        let final_report = extract_report(lifecycle).map(Box::new);
         let is_removed = self.expiry.is_removed(copy.get_id());
-        let bytes = SavedRecord { is_removed, ..SavedRecord::new(value, revision) }.encode_file();
+        let bytes = SavedRecord { is_removed, final_report, ..SavedRecord::new(value, revision) }
+            .encode_file();
         let results = self.node.get_results();
         results.run_operation(copy, FILE_TIMEOUT, move |copy, _| copy.write_record(&bytes)).await
     }
@@ -143,7 +159,7 @@ impl ApiState {
     pub(super) async fn restore_saved_record(
         &self,
         copy: &Arc<MatchCopy>,
-        SavedRecord { record, revision, is_removed }: &SavedRecord,
+        SavedRecord { record, revision, is_removed, .. }: &SavedRecord,
     ) -> ApiResult<bool> {
         let (arbiter, descriptor) = (self.arbiter.create_advisory_client(), &record.descriptor);
         let shard_index = descriptor.arbiter_shard;

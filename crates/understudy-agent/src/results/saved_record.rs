@@ -1,6 +1,7 @@
 //! The record of a match in the directory of its results, from which an arbiter that has lost it is restored.
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::agones::SdkReport;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{MatchRecord, StoredRecord};
 
@@ -11,6 +12,8 @@ pub(crate) struct SavedRecord {
     /// The latest revision of the record that this host has seen. Release 0.2.0 saves none.
     pub revision: Option<Revision>,
     pub is_removed: bool,
+    /// The latest state of the Agones SDK server of the ended match that this host knows.
+    pub final_report: Option<Box<SdkReport>>,
 }
 
 /// The fields that follow those of the stored form of the record. Earlier releases ignore them.
@@ -19,16 +22,22 @@ struct Annotations {
     revision: Option<Revision>,
     #[serde(default)]
     is_removed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    final_report: Option<Box<SdkReport>>,
 }
 
 impl SavedRecord {
     pub fn new(record: MatchRecord, revision: Revision) -> Self {
-        Self { record, revision: Some(revision), is_removed: false }
+        Self { record, revision: Some(revision), is_removed: false, final_report: None }
     }
 
     pub fn encode_file(&self) -> Vec<u8> {
-        let annotations = Annotations { revision: self.revision, is_removed: self.is_removed };
-        let annotations = serde_json::to_vec(&annotations).expect("the fields are scalars");
+        let annotations = Annotations {
+            revision: self.revision,
+            is_removed: self.is_removed,
+            final_report: self.final_report.clone(),
+        };
+        let annotations = serde_json::to_vec(&annotations).expect("all maps have string keys");
         let record = self.record.encode_record();
         // Both are JSON objects.
         [&record[..record.len() - 1], b",", &annotations[1..]].concat()
@@ -55,8 +64,14 @@ impl SavedRecord {
     }
 
     pub fn decode_file(bytes: &[u8]) -> Option<Self> {
-        let Annotations { revision, is_removed } = serde_json::from_slice(bytes).ok()?;
-        Some(Self { record: MatchRecord::decode_record(bytes).ok()?, revision, is_removed })
+        let Annotations { revision, is_removed, final_report } =
+            serde_json::from_slice(bytes).ok()?;
+        Some(Self {
+            record: MatchRecord::decode_record(bytes).ok()?,
+            revision,
+            is_removed,
+            final_report,
+        })
     }
 }
 

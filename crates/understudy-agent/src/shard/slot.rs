@@ -419,7 +419,10 @@ impl Slot {
             }
             Completion::MatchOver => {
                 if let Some(record) = self.replica.get_record().filter(|it| it.end.is_some()) {
-                    let saved = SavedRecord::new(record.clone(), self.replica.get_known_revision());
+                    let mut saved =
+                        SavedRecord::new(record.clone(), self.replica.get_known_revision());
+                    saved.final_report =
+                        self.replica.get_committed_sdk_report().cloned().map(Box::new);
                     host.results.unwritten_ends.lock().insert(descriptor.id, saved);
                 }
                 host.results.request_reconciliation(descriptor.id);

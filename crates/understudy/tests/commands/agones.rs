@@ -15,6 +15,7 @@ use understudy_guests::build::{AgonesClient, build_agones_client};
 use understudy_protocol::records::{MatchRecord, StoredRecord};
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
+use crate::arbiter_data_loss::{start_hosts, wait_for_listing};
 use crate::pools::wait_for_pool;
 use crate::support::{TIMEOUT, TestCluster, create_command, get_text, is_process_alive};
 
@@ -165,6 +166,33 @@ fn a_reserved_server_is_not_allocated_and_a_ready_one_is_allocated_again() {
     }
     player.run_command(json!(["shutdown"]));
     assert_eq!(wait_for_end(&cluster, name), json!({"signaled": 15}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ended_match_keeps_its_final_attributes_when_the_arbiter_loses_data() {
+    let (mut etcd, cluster) = start_hosts(2).await;
+    run_with_server(cluster.create_command("match start --name one --agones-counter rooms=9"));
+    let mut player = Player::join_match(&cluster, "one");
+    let get_room_count = || cluster.get_match("one")["counters"]["rooms"]["count"].take();
+    player.run_command(json!(["incrementCounter", "rooms", 2]));
+    wait_until(|| get_room_count() == 2, TIMEOUT);
+    let backup = TempDir::new().unwrap();
+    etcd.back_up_data(backup.path()).await.unwrap();
+    player.run_command(json!(["incrementCounter", "rooms", 5]));
+    player.send_command(&json!(["finish"]));
+    wait_for_end(&cluster, "one");
+    let read_attributes = || {
+        let mut details = cluster.get_match("one");
+        ["counters", "annotations"].map(|key| details[key].take())
+    };
+    let expected = read_attributes();
+    assert_eq!(get_room_count(), 7);
+
+    for backup_path in [Some(backup.path()), None] {
+        etcd.replace_data(backup_path).await.unwrap();
+        wait_for_listing(&cluster, &[["one", "ended"]]);
+        assert_eq!(read_attributes(), expected, "backup_path = {backup_path:?}");
+    }
 }
 
 #[test]

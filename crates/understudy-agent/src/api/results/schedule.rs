@@ -199,8 +199,11 @@ impl ApiState {
         if outcome.has_manifest() && is_whole && !is_holder {
             copy.discard_buffers();
         }
-        let has_record =
-            !is_holder || self.save_record(copy, outcome.view.stored.record.clone()).await.is_ok();
+        let has_record = !is_holder
+            || self
+                .save_record(copy, outcome.view.stored.record.clone(), saved.as_ref())
+                .await
+                .is_ok();
         let is_complete = is_whole && outcome.has_manifest() && has_record;
         let mut report = survey.create_report(is_complete);
         report.awaited_hosts.extend((!has_record).then(|| self.host_name.clone()));
