@@ -136,7 +136,8 @@ impl TokenClaims {
         Self { expires_at: WallTime(PORT_MASK_FLAG | expiry | u64::from(port_mask)), ..self }
     }
 
-    fn get_port_mask(&self) -> u16 {
+    /// Returns the argument of [`Self::limit_ports`], or all bits.
+    pub fn get_port_mask(&self) -> u16 {
         if self.expires_at.0 & PORT_MASK_FLAG == 0 { u16::MAX } else { self.expires_at.0 as u16 }
     }
 

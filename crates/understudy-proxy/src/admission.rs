@@ -16,7 +16,7 @@ use crate::tokens::{Offer, SessionPermit, SessionState, StateGuard};
 pub(crate) const EVICTION_SILENCE: Duration = Duration::from_secs(2);
 
 /// A TCP session that has been closing for this long no longer delays a refusal or an eviction. It outlasts
-/// the wait of a leave for unread inputs. A freeze does not count.
+/// the wait of a leave for unread inputs. A freeze does not count, nor does the wait for the join.
 pub(crate) const CLOSING_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The send buffer of a session that reads ahead. A client that has closed usually leaves less in its send buffer
@@ -54,6 +54,7 @@ pub(crate) struct Admission {
     half_closed_guard: Option<StateGuard>,
     closing_start: Option<HostTime>,
     closing_guard: Option<StateGuard>,
+    freeze_guard: Option<StateGuard>,
 }
 
 impl Admission {
@@ -69,6 +70,7 @@ impl Admission {
             half_closed_guard: None,
             closing_start: None,
             closing_guard: None,
+            freeze_guard: None,
         }
     }
 
@@ -152,7 +154,9 @@ impl Admission {
         let has_freed_capacity = is_half_closed
             && permit.count_sessions(SessionState::HalfClosed)
                 <= connection.get_token().claims.get_max_half_closed_count();
-        self.closing_start.take_if(|_| !is_closing || connection.is_primary_silent(now));
+        let awaits_join = matches!(peer, Peer::Tcp(_)) && !connection.is_connected();
+        let is_frozen = awaits_join || connection.is_primary_silent(now);
+        self.closing_start.take_if(|_| !is_closing || is_frozen);
         let may_free_capacity = is_closing
             && now - *self.closing_start.get_or_insert(now) < CLOSING_TIMEOUT
             || self.read_ahead_start.is_some_and(|start| now - start < FIN_SEARCH_DURATION);
@@ -161,6 +165,8 @@ impl Admission {
             SessionState::Closing,
             may_free_capacity && !has_freed_capacity,
         );
+        let is_closing_in_freeze = is_frozen && self.closing_guard.is_some();
+        update_guard(&mut self.freeze_guard, SessionState::ClosingInFreeze, is_closing_in_freeze);
         match offer {
             Some(offer) => _ = self.offer_flag.get_or_insert_with(|| permit.create_offer(offer)),
             None => self.offer_flag = None,

@@ -113,6 +113,8 @@ impl UdpListener {
 pub(crate) enum ListenerSocket {
     Udp(Box<UdpListener>),
     Tcp(mio::net::TcpListener),
+    /// A retired TCP listener. Its connections can outlast the quarantine of the port, and do not need the socket.
+    Closed,
 }
 
 /// Identifies a listener within the process.
@@ -187,17 +189,26 @@ impl Listener {
             && !matches!(&self.socket, ListenerSocket::Udp(listener) if listener.is_shared)
     }
 
-    pub(crate) fn get_descriptor(&self) -> RawFd {
+    /// Makes the listener take no further client or datagram.
+    pub(crate) fn retire_socket(&mut self) {
+        self.is_retired = true;
+        if let ListenerSocket::Tcp(_) = self.socket {
+            (self.socket, self.waiting_client) = (ListenerSocket::Closed, None);
+        }
+    }
+
+    pub(crate) fn get_descriptor(&self) -> io::Result<RawFd> {
         match &self.socket {
-            ListenerSocket::Udp(listener) => listener.socket.as_raw_fd(),
-            ListenerSocket::Tcp(listener) => listener.as_raw_fd(),
+            ListenerSocket::Udp(listener) => Ok(listener.socket.as_raw_fd()),
+            ListenerSocket::Tcp(listener) => Ok(listener.as_raw_fd()),
+            ListenerSocket::Closed => Err(io::Error::other("the listener is retired")),
         }
     }
 
     pub(crate) fn get_udp_listener(&mut self) -> Option<&mut UdpListener> {
         match &mut self.socket {
             ListenerSocket::Udp(listener) => Some(listener),
-            ListenerSocket::Tcp(_) => None,
+            ListenerSocket::Tcp(_) | ListenerSocket::Closed => None,
         }
     }
 

@@ -22,7 +22,7 @@ struct PlayerSessions {
     /// when another is added.
     offers: Mutex<[Vec<Weak<AtomicBool>>; 2]>,
     /// The sessions in each [`SessionState`].
-    counters: [Arc<()>; 4],
+    counters: [Arc<()>; 5],
 }
 
 /// What a session can do for a client that waits at the session limit.
@@ -38,6 +38,8 @@ pub(crate) enum Offer {
 pub(crate) enum SessionState {
     /// The session is about to make room for another.
     Closing,
+    /// It is `Closing`, and waits for a match that is frozen or has not answered its join.
+    ClosingInFreeze,
     /// The primary counts it against the limit of half-closed sessions.
     HalfClosed,
     ReadingAhead,
@@ -105,8 +107,13 @@ impl SharedToken {
     /// Wraps `token` for at most `client_limit` sessions. Later tokens of its player id keep that limit.
     pub(crate) fn with_client_limit(token: ConnectToken, client_limit: usize) -> Self {
         let shared_token = Self::new(token);
-        shared_token.lock_entries()[0].client_limit = Some(client_limit);
+        shared_token.set_client_limit(client_limit);
         shared_token
+    }
+
+    /// Changes the bound for new sessions. Running sessions are unaffected.
+    pub(crate) fn set_client_limit(&self, client_limit: usize) {
+        self.lock_entries().iter_mut().for_each(|entry| entry.client_limit = Some(client_limit));
     }
 
     pub(crate) fn with_fleet(self, fleet: AgentSet) -> Self {
@@ -188,6 +195,11 @@ impl SharedToken {
     /// Returns whether a session, of any listener, is about to make room for one on `port`.
     pub(crate) fn has_closing_session(&self, port: Port) -> bool {
         self.has_permit(port, |permit| permit.count_sessions(SessionState::Closing) > 0)
+    }
+
+    /// Returns whether such a session waits for the match.
+    pub(crate) fn is_closing_in_freeze(&self, port: Port) -> bool {
+        self.has_permit(port, |permit| permit.count_sessions(SessionState::ClosingInFreeze) > 0)
     }
 
     /// Returns whether a UDP session, of any listener, counts against the limit of `port`.

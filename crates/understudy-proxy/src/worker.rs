@@ -53,7 +53,7 @@ const STOP_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// At the session limit, a TCP client waits this long for a session that may make room.
+/// At the session limit, a TCP client waits this long for a session that may make room. A freeze does not count.
 const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
@@ -358,6 +358,7 @@ impl Worker {
                         self.receive_local_datagrams(now, index)
                     }),
                     ListenerSocket::Tcp(_) => self.accept_connection(now, index),
+                    ListenerSocket::Closed => Ok(false),
                 }
             }
             _ => Ok(false),
@@ -416,7 +417,7 @@ impl Worker {
     fn accept_connection(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
         let listener = &mut self.listeners[index];
         let ListenerSocket::Tcp(tcp_listener) = &listener.socket else { return Ok(false) };
-        let (mut stream, source, accepted_at) = match listener.waiting_client.take() {
+        let (mut stream, source, mut accepted_at) = match listener.waiting_client.take() {
             Some(client) => client,
             None => match tcp_listener.accept() {
                 Ok((stream, source)) => {
@@ -431,9 +432,10 @@ impl Worker {
         // A client that closes and connects again is faster than the commit of its leave.
         let has_closing_session = listener.has_closing_session();
         let has_capacity = listener.has_session_capacity();
-        if has_capacity {
-            // `MAX_ACCEPT_DELAY` restarts, so that no client of a queue that advances is refused.
+        if has_capacity || token.is_closing_in_freeze(port) {
+            // `MAX_ACCEPT_DELAY` restarts, so that no client is refused whose queue advances or waits for the match.
             listener.arrival_times.clear();
+            accepted_at = now;
         }
         if !has_capacity
             && now - accepted_at < MAX_ACCEPT_DELAY

@@ -33,6 +33,7 @@ fn is_allowed(scope: TokenScope, method: &Method, route: &str) -> bool {
         ("POST", "/v1/matches/{name}/routes") => &[Matchmaker],
         ("GET", "/v1/relay-groups/{name}/routes") => &[ReadOnly, Matchmaker],
         ("GET", "/v1/relay-groups/{name}/key" | "/v1/relay-groups/{name}/table") => &[Relay],
+        ("POST", "/v1/relay-groups/{name}/table") => &[Relay],
         _ => &[],
     };
     scopes.contains(&scope)

@@ -62,6 +62,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
         relays::list_group_routes,
         relays::get_relay_key,
         relays::get_relay_table,
+        relays::restore_route,
         hosts::list_hosts,
         hosts::remove_host,
         hosts::list_replicas,
@@ -113,6 +114,7 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/images/pull", post(images::pull_image))
         .route("/v1/relay-groups/{name}/key", get(relays::get_relay_key))
         .route("/v1/relay-groups/{name}/routes", get(relays::list_group_routes))
+        .route("/v1/relay-groups/{name}/table", post(relays::restore_route))
         .route("/v1/overview", get(overview::get_overview))
         .route("/v1/pools", get(pools::list_pools))
         .route("/v1/pools/{name}", get(pools::get_pool))

@@ -69,10 +69,8 @@ impl CreateRouteRequest {
             Err(format!(
                 "routing_token_count is {routing_token_count}; the limit is {MAX_ROUTING_TOKEN_COUNT}"
             ))
-        } else if !(1..=MAX_SESSION_COUNT).contains(&(client_limit as usize)) {
-            Err(format!("client_limit is {client_limit}; expected 1 to {MAX_SESSION_COUNT}"))
         } else {
-            Ok(())
+            validate_client_limit(client_limit)
         }
     }
 }
@@ -122,6 +120,9 @@ pub struct RelayTable {
     pub agents: Vec<SocketAddr>,
     /// The routes.
     pub routes: Vec<RelayRoute>,
+    /// Whether these are all routes. They are in spite of `changed_since` if the arbiter has lost data since.
+    #[serde(default)]
+    pub is_complete: bool,
 }
 
 /// One route, for a relay.
@@ -136,4 +137,27 @@ pub struct RelayRoute {
     /// The connect token, which opens only the ports of the route. It is null once the match is over.
     #[schema(value_type = Option<String>)]
     pub token: Option<ConnectToken>,
+}
+
+impl RelayRoute {
+    /// Returns the token, or the first value that no route of a running match can have.
+    pub fn validate_values(&self) -> Result<&ConnectToken, String> {
+        let token = self.token.as_ref().ok_or("token is null; expected that of the route")?;
+        validate_name("match", &token.match_name)?;
+        validate_client_limit(self.client_limit)?;
+        match (self.public_port, token.ports.len()) {
+            (Some(port @ ..MIN_PUBLIC_PORT), _) => {
+                Err(format!("public_port is {port}; expected at least {MIN_PUBLIC_PORT}"))
+            }
+            (_, 1 | 2) => Ok(token),
+            (_, port_count) => Err(format!("token has {port_count} ports; expected 1 or 2")),
+        }
+    }
+}
+
+fn validate_client_limit(client_limit: u32) -> Result<(), String> {
+    match client_limit as usize {
+        1..=MAX_SESSION_COUNT => Ok(()),
+        _ => Err(format!("client_limit is {client_limit}; expected 1 to {MAX_SESSION_COUNT}")),
+    }
 }

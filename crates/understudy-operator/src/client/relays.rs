@@ -6,13 +6,17 @@ use understudy_protocol::relay::RelayKey;
 use super::transport::ApiRequest;
 use super::{ApiClient, ClientError, format_match_path};
 use crate::api::{
-    CreateRouteRequest, CreatedRoute, RelayGroupKey, RelayTable, RelayTableQuery, RouteInfo,
-    validate_name,
+    CreateRouteRequest, CreatedRoute, RelayGroupKey, RelayRoute, RelayTable, RelayTableQuery,
+    RouteInfo, validate_name,
 };
 
-fn create_group_request(group: &str, suffix: &str) -> Result<ApiRequest, ClientError> {
+fn format_group_path(group: &str, suffix: &str) -> Result<String, ClientError> {
     validate_name("relay group", group).map_err(ClientError::InvalidInput)?;
-    Ok(ApiRequest::new(Method::GET, format!("/v1/relay-groups/{group}{suffix}")))
+    Ok(format!("/v1/relay-groups/{group}{suffix}"))
+}
+
+fn create_group_request(group: &str, suffix: &str) -> Result<ApiRequest, ClientError> {
+    Ok(ApiRequest::new(Method::GET, format_group_path(group, suffix)?))
 }
 
 impl ApiClient {
@@ -40,6 +44,16 @@ impl ApiClient {
     ) -> Result<RelayTable, ClientError> {
         let query = RelayTableQuery { changed_since };
         self.fetch_json(create_group_request(group, "/table")?.set_query(&query)).await
+    }
+
+    /// Stores `route` of an earlier table of `group` again, if the arbiter has lost it. It is safe to repeat.
+    pub async fn restore_route(
+        &self,
+        group: &str,
+        route: &RelayRoute,
+    ) -> Result<RouteInfo, ClientError> {
+        let path = format_group_path(group, "/table")?;
+        self.fetch_json(ApiRequest::new(Method::POST, path).set_body(route)).await
     }
 
     /// Returns the secret of the relays of `group`.

@@ -479,3 +479,32 @@ fn a_join_that_a_full_match_refuses_evicts_a_silent_udp_client() {
     worker.drive_session(now, 1);
     assert!(!worker.table.sessions[0].connection.accepts_inputs());
 }
+
+#[test]
+fn clients_wait_for_a_closed_upload_through_a_freeze_of_any_length() {
+    for has_joined in [false, true] {
+        let (mut fixture, mut client) = Fixture::connect_client(1);
+        if has_joined {
+            fixture.run_for(ITERATION_INTERVAL);
+        }
+        client.write_all(b"upload").unwrap();
+        drop(client);
+        while fixture.get_session().connection.accepts_inputs() {
+            let mut events = Events::with_capacity(8);
+            fixture.worker.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| fixture.worker.handle_event(fixture.now, event));
+            fixture.worker.drive_session(fixture.now, 0);
+        }
+        let _waiting_client = fixture.connect_waiting_client();
+        for elapsed_seconds in 0..LONG_DELAY.as_secs() {
+            fixture.freeze_match(Duration::from_secs(1));
+            assert!(
+                !fixture.worker.accept_connection(fixture.now, 0).unwrap(),
+                "a join without room after {elapsed_seconds} s; has_joined = {has_joined}"
+            );
+        }
+        fixture.run_for(Duration::from_secs(2));
+        fixture.wait_until(|it| it.count_sessions() == 2);
+        assert!(fixture.get_session().connection.is_half_closed());
+    }
+}

@@ -22,7 +22,7 @@ const REMOVAL_INTERVAL: Duration = Duration::from_millis(500);
 /// What a worker is told. Each route causes two commands in its life, which bounds their queue.
 pub(crate) enum Command {
     AddListener(Box<Listener>),
-    /// The listener reads nothing more, and is closed after its last session.
+    /// The listener reads nothing more, and is removed after its last session.
     RetireListener(ListenerId),
     Stop,
 }
@@ -74,7 +74,7 @@ impl Worker {
                     .listener_indexes
                     .insert((match_id, listener.forwarding.port.number), index);
             }
-            None => self.register_socket(listener.get_descriptor(), Source::Listener(index))?,
+            None => self.register_socket(listener.get_descriptor()?, Source::Listener(index))?,
         }
         self.listeners.insert(listener);
         Ok(())
@@ -98,7 +98,7 @@ impl Worker {
         let Some((index, listener)) = self.listeners.iter_mut().find(|(_, it)| it.id == id) else {
             return;
         };
-        listener.is_retired = true;
+        listener.retire_socket();
         if let Some(shared_port) = &mut self.shared_port {
             shared_port.listener_indexes.retain(|_, other_index| *other_index != index);
         }
@@ -151,7 +151,7 @@ mod tests {
 
     use super::*;
     use crate::admission::EVICTION_SILENCE;
-    use crate::tokens::tests::{UDP_PORT, create_token};
+    use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
 
     const ANY_PORT: SocketAddr =
@@ -259,5 +259,21 @@ mod tests {
         worker.remove_session(0);
         worker.remove_retired_listeners(now + REMOVAL_INTERVAL);
         assert!(worker.listeners.is_empty() && !worker.read_source(now, Source::Listener(0)));
+    }
+
+    #[test]
+    fn a_retired_tcp_listener_frees_its_port_while_a_session_remains() {
+        let listen_address = ([127, 36, 0, 3], 0).into();
+        let forwarding = Forwarding { port: TCP_PORT, listen_address, ..create_forwarding(9) };
+        let (listener, listen_address) = Listener::bind_socket(forwarding.clone()).unwrap();
+        let (id, now) = (listener.id, HostTime(0));
+        let (mut worker, _) = Worker::new(vec![listener], Duration::MAX).unwrap();
+        let _client = std::net::TcpStream::connect(listen_address).unwrap();
+        while !worker.accept_connection(now, 0).unwrap() {}
+        worker.retire_listener(now, id);
+        worker.remove_retired_listeners(now);
+        worker.drive_session(now, 0);
+        assert_eq!(worker.table.sessions.len(), 1);
+        Listener::bind_socket(Forwarding { listen_address, ..forwarding }).unwrap();
     }
 }

@@ -34,7 +34,12 @@ impl Player {
     pub fn join_match(cluster: &TestCluster, name: &str) -> Self {
         let address =
             SocketAddr::from((Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000)), 7000));
-        let mut command = cluster.create_command(&format!("proxy {name}={address}"));
+        Self::join_through_proxy(cluster, &format!("{name}={address}"), address)
+    }
+
+    /// Starts a proxy with `arguments`, which serves a match at `address`.
+    pub fn join_through_proxy(cluster: &TestCluster, arguments: &str, address: SocketAddr) -> Self {
+        let mut command = cluster.create_command(&format!("proxy {arguments}"));
         let mut proxy = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(proxy.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
         assert_eq!(line, "ready");

@@ -9,7 +9,7 @@ use understudy_testing::wait_until;
 
 use crate::api::load_admin_config;
 use crate::arbiter_data_loss::{
-    AGENT_CONFIG, start_etcd, start_hosts, start_match, wait_for_listing,
+    AGENT_CONFIG, Player, start_etcd, start_hosts, start_match, wait_for_listing,
 };
 use crate::results::kill_hosts;
 use crate::shutdown::ChildAgent;
@@ -104,6 +104,33 @@ async fn a_host_hands_over_its_results_while_the_recovery_waits_for_two_others()
     cluster.run_command("host drain host-1");
     assert!(crate::stored_results::has_archive(&get_directory("host-3")));
     cluster.expect_failure("match list", "have not reported their matches");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_restores_its_route_before_another_match_can_get_the_port() {
+    let (mut etcd, cluster) = start_hosts(2).await;
+    cluster.run_command("token create relay --scope relay --output relay.toml");
+    let route_options = "--relay-group eu --public-ports 20000";
+    for name in ["one", "two"] {
+        cluster.run_command(&format!("match start --name {name} --udp 7000 -- ./request_counter"));
+    }
+    let backup = back_up_data(&mut etcd).await;
+    cluster.run_command(&format!("match route one {route_options}"));
+    let ip = std::net::Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000));
+    let arguments = format!("--relay-group eu --serve-routes {ip} --config relay.toml");
+    let mut player = Player::join_through_proxy(&cluster, &arguments, (ip, 20_000).into());
+    player.increment_count();
+
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let mut command = cluster.create_command(&format!("match route two {route_options}"));
+    let is_refused = || {
+        let output = command.output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("no free port")
+    };
+    wait_until(is_refused, TIMEOUT);
+    wait_until(|| cluster.list_items("match routes --relay-group eu").len() == 1, TIMEOUT);
+    player.increment_count();
 }
 
 /// Returns a backup in which a match runs, and three hosts that have since deleted its results.

@@ -71,7 +71,8 @@ fn each_scope_allows_only_its_operations() {
         ),
         (
             &relay,
-            "POST /v1/matches/x/tokens,GET /v1/relay-groups/x/key,GET /v1/relay-groups/x/table"
+            "POST /v1/matches/x/tokens,GET /v1/relay-groups/x/key,GET /v1/relay-groups/x/table,\
+             POST /v1/relay-groups/x/table"
                 .into(),
         ),
     ] {

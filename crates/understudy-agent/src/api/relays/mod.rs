@@ -147,7 +147,12 @@ pub(super) async fn get_relay_table(
     UrlQuery(query): UrlQuery<RelayTableQuery>,
 ) -> ApiResult<Json<RelayTable>> {
     let arbiter = state.arbiter.create_advisory_client();
-    let list = list_routes(&arbiter, &group, query.changed_since.map(Revision)).await?;
+    let mut changed_since = query.changed_since.map(Revision);
+    let mut list = list_routes(&arbiter, &group, changed_since).await?;
+    // No change shows a lost record. That read may have been the first to meet the loss.
+    if changed_since.take_if(|revision| arbiter.predates_data_loss(*revision)).is_some() {
+        list = list_routes(&arbiter, &group, None).await?;
+    }
     let hosts = state.node.get_membership().list_hosts();
     let mut agents = Vec::from_iter(hosts.iter().map(|it| it.record.identity.player_address));
     agents.push(state.node.get_membership().get_local_record().identity.player_address);
@@ -171,7 +176,37 @@ pub(super) async fn get_relay_table(
         });
         RelayRoute { id, public_port, client_limit, token }
     });
-    Ok(Json(RelayTable { revision: list.revision.0, agents, routes: routes.collect() }))
+    let (revision, is_complete) = (list.revision.0, changed_since.is_none());
+    Ok(Json(RelayTable { revision, agents, routes: routes.collect(), is_complete }))
+}
+
+/// Store a route of an earlier table again, as relays do after the arbiter has lost it.
+#[utoipa::path(
+    post, path = "/v1/relay-groups/{name}/table", params(("name" = String, Path)),
+    request_body = RelayRoute,
+    responses((status = OK, description = "The stored route", body = RouteInfo)),
+)]
+pub(super) async fn restore_route(
+    State(state): SharedState,
+    PathName(group): PathName,
+    JsonBody(request): JsonBody<RelayRoute>,
+) -> ApiResult<Json<RouteInfo>> {
+    let token = request.validate_values().map_err(RequestError::reject_request)?;
+    let route = RouteRecord {
+        match_id: token.match_id,
+        match_name: token.match_name.clone(),
+        ports: token.ports.clone(),
+        port_mask: token.claims.get_port_mask(),
+        public_port: request.public_port,
+        client_limit: request.client_limit,
+        is_released: false,
+    };
+    let stored =
+        store::restore_route(&state.arbiter.create_advisory_client(), &group, route).await?;
+    stored.map(|route| Json(route.describe_route())).ok_or_else(|| {
+        let message = format!("another match has the public port of match {}", token.match_name);
+        RequestError::new(ErrorCode::Conflict, message)
+    })
 }
 
 /// Frees the routes of ended matches while this agent leads its compatibility class. It never returns.

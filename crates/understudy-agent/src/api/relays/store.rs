@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions, RecordList, Versioned};
 use understudy_protocol::ids::{MatchId, Revision};
@@ -17,6 +17,10 @@ use understudy_protocol::records::{MatchRecord, StoredRecord};
 
 /// How long a port stays unused after its match. It is the maximum segment lifetime of RFC 9293.
 const PORT_QUARANTINE: Duration = Duration::from_secs(120);
+
+/// For this long after a recovery, a port without a record may have a route that a relay has yet to restore. One with a
+/// scoped token is refused until the recovery can end.
+const RESTORATION_DURATION: Duration = Duration::from_secs(10);
 
 /// A search for a free port ends after this many. It fails once in 30,000 while 1% of the range is free.
 const MAX_PROBE_COUNT: u64 = 1024;
@@ -42,6 +46,21 @@ pub(super) struct RouteRecord {
     pub(super) is_released: bool,
 }
 
+impl RouteRecord {
+    fn format_table_name(&self, group: &str, has_public_port: bool) -> String {
+        let kind = if has_public_port { "port" } else { "token" };
+        format!("tables/{group}/{}/{}/{kind}", self.match_id, self.port_mask)
+    }
+
+    fn has_same_destination(&self, other: &Self) -> bool {
+        (self.match_id, self.port_mask) == (other.match_id, other.port_mask)
+    }
+}
+
+fn format_port_name(group: &str, port: u16) -> String {
+    format!("ports/{group}/{port}")
+}
+
 impl StoredRecord for RouteRecord {
     const KEY_PREFIX: &'static str = "routes/";
 }
@@ -64,8 +83,7 @@ pub(super) async fn create_route(
     mut route: RouteRecord,
     public_ports: Option<RangeInclusive<u16>>,
 ) -> Result<Option<RouteRecord>, ArbiterError> {
-    let kind = if public_ports.is_some() { "port" } else { "token" };
-    let name = format!("tables/{group}/{}/{}/{kind}", route.match_id, route.port_mask);
+    let name = route.format_table_name(group, public_ports.is_some());
     if let Some(stored) = arbiter.get_record(&name).await? {
         return Ok(Some(stored.value));
     }
@@ -90,18 +108,51 @@ async fn reserve_port(
         let offset = (route.match_id.0 % port_count + probe_index * PROBE_STRIDE) % port_count;
         let port = public_ports.start() + offset as u16;
         route.public_port = Some(port);
-        let name = format!("ports/{group}/{port}");
+        let (name, read_at) = (format_port_name(group, port), Instant::now());
         let stored = match arbiter.get_record::<RouteRecord>(&name).await? {
-            None => arbiter.compare_and_swap(&name, Revision(0), &route).await?,
+            None => {
+                arbiter.require_complete_records(read_at - RESTORATION_DURATION)?;
+                arbiter.compare_and_swap(&name, Revision(0), &route).await?
+            }
             stored => stored,
         };
-        if stored.is_some_and(|it| {
-            (it.value.match_id, it.value.port_mask) == (route.match_id, route.port_mask)
-        }) {
+        if stored.is_some_and(|it| it.value.has_same_destination(&route)) {
             return Ok(Some(route));
         }
     }
     Ok(None)
+}
+
+/// Stores `route`, which a relay serves, unless `group` has it. It is stored as released if its match is over.
+/// Returns the stored route, or `None` if a match that may run has its public port.
+pub(super) async fn restore_route(
+    arbiter: &Arbiter,
+    group: &str,
+    mut route: RouteRecord,
+) -> Result<Option<RouteRecord>, ArbiterError> {
+    let name = route.format_table_name(group, route.public_port.is_some());
+    if let Some(stored) = arbiter.get_record(&name).await? {
+        return Ok(Some(stored.value));
+    }
+    route.is_released = is_match_over(arbiter, &route).await?;
+    if let Some(port) = route.public_port {
+        let name = format_port_name(group, port);
+        let stored = match arbiter.get_record::<RouteRecord>(&name).await? {
+            None => arbiter.compare_and_swap(&name, Revision(0), &route).await?,
+            // A backup can have an earlier match of the port.
+            Some(Versioned { value: other, revision })
+                if !route.is_released
+                    && (other.is_released || is_match_over(arbiter, &other).await?) =>
+            {
+                arbiter.compare_and_swap(&name, revision, &route).await?
+            }
+            stored => stored,
+        };
+        if !route.is_released && stored.is_none_or(|it| !it.value.has_same_destination(&route)) {
+            return Ok(None);
+        }
+    }
+    Ok(arbiter.compare_and_swap(&name, Revision(0), &route).await?.map(|stored| stored.value))
 }
 
 /// Releases the routes of matches that are over, and deletes them after `PORT_QUARANTINE`. Any number may run.
@@ -129,10 +180,9 @@ impl RouteSweeper {
             let is_expired = released_at.is_some_and(|&time| now - time >= PORT_QUARANTINE);
             sweep_record(arbiter, name, stored, is_expired)
         });
-        stream::iter(Vec::from_iter(sweeps))
-            .buffer_unordered(CONCURRENT_SWEEP_COUNT)
-            .try_collect()
-            .await
+        // The failure of one shard must not keep the ports of the matches in the others.
+        let results = stream::iter(Vec::from_iter(sweeps)).buffer_unordered(CONCURRENT_SWEEP_COUNT);
+        results.fold(Ok(()), |earlier, result| std::future::ready(earlier.and(result))).await
     }
 }
 
@@ -234,5 +284,19 @@ mod tests {
         sweeper.sweep_routes(&arbiter, || start + PORT_QUARANTINE).await.unwrap();
         assert_eq!(arbiter.count_records::<RouteRecord>().await.unwrap(), 0);
         assert_eq!(route_match(&arbiter, "eu", 1).await, Some(101));
+    }
+
+    #[tokio::test]
+    async fn a_stale_relay_restores_a_release_and_takes_no_port() {
+        let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+        let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+        let arbiter = Arbiter::connect_client(&etcd.get_config()).await.unwrap();
+        let public_port = route_match(&arbiter, "eu", 1).await;
+        let holder = list_routes(&arbiter, "eu", None).await.unwrap().records.remove(0).1.value;
+        // No match has a record, and the arbiter has lost no data.
+        let stale = RouteRecord { match_id: MatchId(2), ..holder.clone() };
+        assert!(restore_route(&arbiter, "eu", stale).await.unwrap().unwrap().is_released);
+        let name = format_port_name("eu", public_port.unwrap());
+        assert_eq!(arbiter.get_record::<RouteRecord>(&name).await.unwrap().unwrap().value, holder);
     }
 }
