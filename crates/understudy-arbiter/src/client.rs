@@ -88,6 +88,16 @@ impl Arbiter {
         self.shards.read_key(call, shard_index, &key).await?.as_ref().map(decode_entry).transpose()
     }
 
+    /// Returns the shard that holds the record of `name`, or in which it is being created. It needs only the root.
+    pub async fn find_shard_index<T: StoredRecord>(
+        &self,
+        name: &str,
+    ) -> Result<Option<u8>, ArbiterError> {
+        let (key, call) = (format_checked_key::<T>(name)?, self.start_call(Queue::Reads).await);
+        let entry = self.shards.root.read_key(call, &key).await?;
+        Ok(entry.map(|entry| decode_pointer(&entry).unwrap_or(0)))
+    }
+
     /// Returns the record of `name` if the shard has it, by a read that cannot be stale.
     pub(crate) async fn read_through_log<T: StoredRecord>(
         &self,

@@ -61,7 +61,7 @@ impl MatchStore {
     /// Allocates a ready match of `pool`, or returns the one that an earlier request with `idempotency_key` got.
     ///
     /// `inspect_match` returns the identifier of a candidate if it is protected, and anything else that the
-    /// caller needs of it. Its error ends the request.
+    /// caller needs of it. Its error ends the request, unless the shard of the candidate is down.
     pub async fn allocate_match<T, F: Future<Output = Result<Option<(MatchId, T)>, StoreError>>>(
         &self,
         pool: &str,
@@ -81,15 +81,33 @@ impl MatchStore {
         };
         let (candidates, mut not_before) = (self.get_candidates(pool), Instant::now());
         let (mut tried, mut unusable_count) = (HashSet::new(), 0);
+        // A candidate whose shard is silent is tried last, since that takes a timeout.
+        let (mut deferred, mut shard_error) = (Vec::new(), None);
         while unusable_count < MAX_UNUSABLE_COUNT {
-            let (name, pool_revision) =
-                match candidates.choose_match(self, pool, not_before, &tried).await? {
-                    Choice::Match { name, pool_revision } => (name, pool_revision),
-                    Choice::Exhausted => break,
-                    Choice::NoPool => {
-                        return self.refuse_request(&keys, create_missing_pool_error(pool)).await;
+            let choice = match deferred.len() {
+                ..MAX_UNUSABLE_COUNT => {
+                    candidates.choose_match(self, pool, not_before, &tried).await?
+                }
+                _ => Choice::Exhausted,
+            };
+            let (name, pool_revision) = match choice {
+                Choice::Match { name, pool_revision } if self.is_shard_silent(&name).await? => {
+                    deferred.push((name.clone(), pool_revision));
+                    tried.insert(name);
+                    continue;
+                }
+                Choice::Match { name, pool_revision } => (name, pool_revision),
+                Choice::Exhausted => match deferred.pop().filter(|_| shard_error.is_none()) {
+                    Some((name, pool_revision)) => {
+                        tried.remove(&name);
+                        (name, pool_revision)
                     }
-                };
+                    None => break,
+                },
+                Choice::NoPool => {
+                    return self.refuse_request(&keys, create_missing_pool_error(pool)).await;
+                }
+            };
             let mut transaction = self.arbiter.begin_transaction();
             let (earlier, refusals, current, inspection) = tokio::join!(
                 self.find_allocation(&keys),
@@ -108,7 +126,14 @@ impl MatchStore {
             }
             let current = current?;
             let is_ready = current.value.phase == Phase::Ready && current.value.slot.is_some();
-            let inspection = if is_ready { inspection? } else { None };
+            let inspection = match inspection {
+                _ if !is_ready => None,
+                Err(error) if self.is_shard_silent(&name).await? => {
+                    shard_error = Some(error);
+                    None
+                }
+                inspection => inspection?,
+            };
             let Some((id, details)) = inspection.filter(|it| current.value.match_id == Some(it.0))
             else {
                 unusable_count += usize::from(is_ready);
@@ -142,6 +167,9 @@ impl MatchStore {
                 candidates.discard_listing(pool_revision);
                 not_before = Instant::now();
             }
+        }
+        if let Some(error) = shard_error {
+            return self.find_allocation(&keys).await?.ok_or(error);
         }
         let message = match unusable_count {
             0 => format!("pool {pool} has no ready match"),

@@ -18,8 +18,11 @@ use understudy_protocol::records::MatchRecord;
 
 use crate::error::StoreError;
 use crate::lifecycle::{Lifecycle, PendingStart, PoolOrigin, Slot};
-use crate::planner::{Step, plan_steps};
-use crate::pool::{FailureKind, ListedSlot, PoolRecord, compute_hash, measure_distance};
+use crate::outages::ShardOutages;
+use crate::planner::{Step, UnreachableMatches, plan_steps};
+use crate::pool::{
+    FailureKind, ListedSlot, MIN_READY_DURATION, PoolRecord, compute_hash, measure_distance,
+};
 use crate::store::{MatchStore, delete_lifecycle, read_or_default, read_wall_time};
 
 const KEEPER_COUNT: usize = 3;
@@ -32,8 +35,6 @@ const CHECKED_MATCH_COUNT: usize = 32;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval between the plans for a removed pool without matches.
 const TOMBSTONE_INTERVAL: Duration = Duration::from_secs(60);
-/// A match that ends this soon after it was ready counts as a failure of its template.
-const MIN_READY_DURATION: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The operations on matches and the view of the hosts that an agent provides.
@@ -122,6 +123,7 @@ struct Progress {
     tasks: HashMap<Step, OwnedTask>,
     checked_at: Option<Instant>,
     checked_count: usize,
+    outages: ShardOutages,
     /// Whether the pool is removed, and has no matches.
     is_dormant: bool,
 }
@@ -190,7 +192,19 @@ impl<F: Fleet> Keeper<F> {
                 .await?;
         }
 
-        let steps = plan_steps(&pool.value, &slots, self.fleet.get_own_agent(), agents, now);
+        let mut next_pool = pool.value.clone();
+        next_pool.advance_probation(&slots, now);
+        if next_pool != pool.value {
+            // The steps of this plan then fail their conditions, and the next plan repeats them.
+            self.store
+                .advisory_arbiter
+                .compare_and_swap(&self.pool, pool.revision, &next_pool)
+                .await?;
+        }
+
+        let unreachable = progress.outages.find_unreachable_matches(&self.store, &slots).await?;
+        let steps =
+            plan_steps(&pool.value, &slots, self.fleet.get_own_agent(), agents, &unreachable, now);
         let fill_slot = |step| async {
             let Step::Fill(index) = step else { return Ok(Some(step)) };
             self.fill_slot(&pool, index).await
@@ -202,7 +216,7 @@ impl<F: Fleet> Keeper<F> {
         }
         if progress.checked_at.is_none_or(|time| time.elapsed() >= CHECK_INTERVAL) {
             progress.checked_at = Some(Instant::now());
-            self.check_matches(&slots, progress.checked_count).await?;
+            self.check_matches(&slots, &unreachable, progress.checked_count).await?;
             progress.checked_count += CHECKED_MATCH_COUNT;
         }
         let report =
@@ -217,6 +231,7 @@ impl<F: Fleet> Keeper<F> {
             Step::Retire(name) => self.retire_match(pool.revision, name).await,
             Step::Finish(name) => self.finish_match(name).await,
             Step::Release(name) => self.release_match(name).await,
+            Step::Abandon(name) => self.abandon_match(name).await,
         };
         if let Err(error) = result {
             tracing::warn!(pool = self.pool, ?step, %error, "a step of a pool has failed; retrying");
@@ -337,6 +352,30 @@ impl<F: Fleet> Keeper<F> {
         Ok(())
     }
 
+    /// Makes room for a replacement, without the shard of the match. It is stopped once that is back.
+    async fn abandon_match(&self, name: &str) -> Result<(), StoreError> {
+        let current = self.store.read_stored_lifecycle(name).await?;
+        let lifecycle = &current.value;
+        let is_retired = match lifecycle.phase {
+            _ if lifecycle.slot.is_none() => return Ok(()),
+            Phase::Starting | Phase::Ready => lifecycle.allocated_at.is_none(),
+            Phase::Shutdown => lifecycle.is_retired,
+            _ => return Ok(()),
+        };
+        let slot = lifecycle.origin.as_ref().map(|origin| origin.format_slot_name(name));
+        // Its end is no failure of the template.
+        let next = Lifecycle {
+            phase: Phase::Shutdown,
+            is_retired,
+            slot,
+            ready_at: None,
+            ..lifecycle.clone()
+        };
+        tracing::warn!(pool = self.pool, name, "replacing a match whose arbiter shard is down");
+        let transaction = self.store.arbiter.begin_transaction();
+        self.store.commit_lifecycle(transaction, name, &current, next).await.map(drop)
+    }
+
     /// Frees the slot once the match cannot run any more. The record of one that has failed stays, with its output.
     async fn finish_match(&self, name: &str) -> Result<(), StoreError> {
         let arbiter = &self.store.advisory_arbiter;
@@ -398,10 +437,16 @@ impl<F: Fleet> Keeper<F> {
     }
 
     /// Shuts down those of the next few ready matches that are over.
-    async fn check_matches(&self, slots: &[ListedSlot], offset: usize) -> Result<(), StoreError> {
+    async fn check_matches(
+        &self,
+        slots: &[ListedSlot],
+        unreachable: &UnreachableMatches,
+        offset: usize,
+    ) -> Result<(), StoreError> {
         let slots =
             slots.iter().filter(|it| matches!(it.slot.phase, Phase::Ready | Phase::Reserved));
-        let names = Vec::from_iter(slots.map(|it| it.slot.match_name.as_str()));
+        let mut names = Vec::from_iter(slots.map(|it| it.slot.match_name.as_str()));
+        names.retain(|name| !unreachable.contains_key(*name));
         let mut checks = Vec::new();
         for index in offset..offset + CHECKED_MATCH_COUNT.min(names.len()) {
             let name = names[index % names.len()];

@@ -9,6 +9,7 @@ mod error;
 mod event_log;
 mod keeper;
 mod lifecycle;
+mod outages;
 mod planner;
 mod pool;
 mod store;

@@ -3,7 +3,7 @@
 //! Several keepers plan at once, from listings of different ages. Each takes the lowest free indexes and
 //! retires the highest ones, so their plans overlap, and the conditions of their writes admit each step once.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use understudy_operator::api::Phase;
@@ -20,6 +20,11 @@ const STARTS_PER_HOST: usize = 8;
 const MAX_STEP_COUNT: usize = 256;
 /// After this time any keeper repeats a start whose agent seems to run. A program must listen within 120 s.
 const START_ADOPTION_DELAY: Duration = Duration::from_secs(130);
+/// The matches of a shard of the arbiter are replaced once it has been down for this time, which exceeds an election.
+const MAX_SHARD_OUTAGE: Duration = Duration::from_secs(10);
+
+/// The names of the matches whose shard of the arbiter does not answer, with the time for which it has not.
+pub(crate) type UnreachableMatches = HashMap<String, Duration>;
 
 /// One step towards the state that a pool aims for. All but the first name a match.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -34,6 +39,8 @@ pub(crate) enum Step {
     Finish(String),
     /// Free the slot of the match, whose allocation the arbiter may have lost.
     Release(String),
+    /// Shut the match down and free its index, since its shard of the arbiter is down.
+    Abandon(String),
 }
 
 /// Returns the steps that `own_agent` takes. `running_agents` are those that it does not suspect.
@@ -42,6 +49,7 @@ pub(crate) fn plan_steps(
     slots: &[ListedSlot],
     own_agent: AgentId,
     running_agents: &[AgentId],
+    unreachable: &UnreachableMatches,
     now: WallTime,
 ) -> Vec<Step> {
     let warm_count = pool.warm_count as usize;
@@ -56,13 +64,21 @@ pub(crate) fn plan_steps(
             (it.slot.phase == Phase::Starting, it.slot.phase == Phase::Ready, it.index)
         });
     }
+    if let Some(probation) = &pool.probation {
+        outdated.sort_by_key(|it| {
+            let is_previous = it.template_hash == probation.previous_hash;
+            (it.slot.phase == Phase::Starting, it.slot.phase == Phase::Ready, !is_previous)
+        });
+    }
     let (kept, surplus) = current.split_at(warm_count.min(current.len()));
     let starts = Vec::from_iter(kept.iter().filter_map(|it| Some((it, it.slot.start?))));
 
-    // An outdated match stays until its replacement is ready. If there is no room for both, a quarter leaves first.
+    // An outdated match stays until its replacement is ready, and the probation has ended. If there is no room for
+    // both, a quarter leaves first.
+    let replaced_count = if pool.probation.is_some() { 0 } else { kept.len() - starts.len() };
     let lacks_capacity = failure.is_some_and(|failure| failure.kind == FailureKind::Capacity);
     let available_count = warm_count - if lacks_capacity { warm_count.div_ceil(4) } else { 0 };
-    let outdated_count = (available_count.saturating_sub(kept.len() - starts.len()))
+    let outdated_count = (available_count.saturating_sub(replaced_count))
         .min(outdated.iter().filter(|it| it.slot.phase != Phase::Starting).count());
     let retirements = (surplus.iter().chain(&outdated[outdated_count..]))
         .filter(|it| it.slot.phase != Phase::Reserved)
@@ -85,10 +101,16 @@ pub(crate) fn plan_steps(
             || measure_distance(now, start.requested_at) > START_ADOPTION_DELAY;
         is_own.then(|| Step::Start(listed.slot.match_name.clone(), start))
     }));
-    let cleanups = slots.iter().filter_map(|ListedSlot { slot, .. }| match slot.phase {
-        Phase::Shutdown => Some(Step::Finish(slot.match_name.clone())),
-        Phase::Allocated => Some(Step::Release(slot.match_name.clone())),
-        _ => None,
+    let cleanups = slots.iter().filter_map(|ListedSlot { slot, index, .. }| {
+        let name = || slot.match_name.clone();
+        match (slot.phase, unreachable.get(&slot.match_name)) {
+            (Phase::Allocated, _) => Some(Step::Release(name())),
+            (Phase::Shutdown, None) => Some(Step::Finish(name())),
+            (_, Some(outage)) if *outage < MAX_SHARD_OUTAGE => None,
+            (Phase::Shutdown, Some(_)) => index.map(|_| Step::Abandon(name())),
+            (Phase::Starting | Phase::Ready, Some(_)) => Some(Step::Abandon(name())),
+            _ => None,
+        }
     });
     steps.extend(cleanups.take(MAX_STEP_COUNT));
     steps
@@ -96,6 +118,8 @@ pub(crate) fn plan_steps(
 
 #[cfg(test)]
 mod tests {
+    use understudy_operator::api::StartMatchRequest;
+
     use super::*;
     use crate::lifecycle::Slot;
 
@@ -122,7 +146,14 @@ mod tests {
     }
 
     fn plan_at(pool: &PoolRecord, slots: &[ListedSlot], seconds: u64) -> Vec<Step> {
-        plan_steps(pool, slots, OWN, &[OWN, OTHER], WallTime(seconds * 1_000_000_000))
+        plan_steps(
+            pool,
+            slots,
+            OWN,
+            &[OWN, OTHER],
+            &HashMap::new(),
+            WallTime(seconds * 1_000_000_000),
+        )
     }
 
     fn create_retirement(name: &str) -> Step {
@@ -163,12 +194,72 @@ mod tests {
         assert_eq!(plan_at(&pool, &old[..3], 1), []);
     }
 
+    /// Returns a pool whose template has changed to each of `programs`, and the hashes of those templates.
+    fn roll_out<const COUNT: usize>(programs: [&str; COUNT]) -> (PoolRecord, [String; COUNT]) {
+        let mut pool = PoolRecord { warm_count: 2, ..PoolRecord::default() };
+        let hashes = programs.map(|program| {
+            pool.set_template(StartMatchRequest { program: program.into(), ..Default::default() });
+            pool.template_hash.clone()
+        });
+        (pool, hashes)
+    }
+
+    fn list_ready_slots(hashes: &[String]) -> Vec<ListedSlot> {
+        hashes.iter().flat_map(|hash| create_slots(hash, &[Phase::Ready; 2])).collect()
+    }
+
+    fn list_retirements(hash: &str) -> [Step; 2] {
+        [0, 1].map(|index| create_retirement(&format!("{hash}{index}")))
+    }
+
+    #[test]
+    fn no_outdated_match_is_retired_until_a_minute_has_passed_without_an_early_exit() {
+        let (mut pool, hashes) = roll_out(["/working", "/exiting"]);
+        let slots = list_ready_slots(&hashes);
+        for seconds in 0..660 {
+            let now = WallTime(seconds * 1_000_000_000);
+            if seconds <= 600 && seconds % 50 == 0 {
+                pool.record_failure(FailureKind::EarlyExit, "exit 1", now);
+            }
+            pool.advance_probation(&slots, now);
+            assert_eq!(plan_at(&pool, &slots, seconds), [], "after {seconds} s");
+        }
+        pool.advance_probation(&slots, WallTime(660_000_000_000));
+        assert_eq!(plan_at(&pool, &slots, 660), list_retirements(&hashes[0]));
+    }
+
+    #[test]
+    fn a_further_rollout_or_a_rollback_retires_only_the_matches_on_probation() {
+        let (pool, hashes) = roll_out(["/working", "/exiting", "/next"]);
+        assert_eq!(plan_at(&pool, &list_ready_slots(&hashes), 0), list_retirements(&hashes[1]));
+        let (pool, hashes) = roll_out(["/working", "/exiting", "/working"]);
+        assert_eq!(
+            plan_at(&pool, &list_ready_slots(&hashes[1..]), 0),
+            list_retirements(&hashes[1])
+        );
+    }
+
+    #[test]
+    fn abandons_the_matches_of_a_shard_only_after_a_long_outage_and_no_reserved_one() {
+        let phases =
+            [Phase::Starting, Phase::Ready, Phase::Shutdown, Phase::Reserved, Phase::Shutdown];
+        let mut slots = create_slots("new", &phases);
+        slots[4].index = None;
+        let plan_after = |outage| {
+            let unreachable = slots.iter().map(|it| (it.slot.match_name.clone(), outage)).collect();
+            plan_steps(&create_pool(3), &slots, OWN, &[OWN, OTHER], &unreachable, WallTime(0))
+        };
+        assert_eq!(plan_after(MAX_SHARD_OUTAGE / 2), []);
+        let expected = ["new0", "new1", "new2"].map(|name| Step::Abandon(name.into()));
+        assert_eq!(plan_after(MAX_SHARD_OUTAGE), expected);
+    }
+
     #[test]
     fn continues_the_start_of_an_agent_that_has_failed_or_is_late() {
         let (pool, slots) = (create_pool(1), create_slots("new", &[Phase::Starting]));
         let expected = [Step::Start("new0".into(), START)];
         assert_eq!(plan_at(&pool, &slots, 100), []);
         assert_eq!(plan_at(&pool, &slots, 131), expected);
-        assert_eq!(plan_steps(&pool, &slots, OWN, &[OWN], WallTime(0)), expected);
+        assert_eq!(plan_steps(&pool, &slots, OWN, &[OWN], &HashMap::new(), WallTime(0)), expected);
     }
 }

@@ -7,7 +7,7 @@ use understudy_operator::api::{Phase, PoolFailure, PoolInfo, StartMatchRequest};
 use understudy_protocol::records::StoredRecord;
 use understudy_protocol::time::WallTime;
 
-use crate::lifecycle::Slot;
+use crate::lifecycle::{Slot, is_default};
 
 /// The delay after a failure doubles between these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -15,6 +15,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A failure this long after the preceding one counts as the first. It exceeds the delay and a slow start.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_REASON_LENGTH: usize = 2_500;
+
+/// A match that ends this soon after it was ready counts as a failure of its template.
+pub(crate) const MIN_READY_DURATION: Duration = Duration::from_secs(60);
 
 /// The time for which the record of a removed pool stays, and outranks the copies that agents hold.
 const TOMBSTONE_LIFETIME: Duration = Duration::from_hours(24);
@@ -29,6 +32,18 @@ pub(crate) struct PoolRecord {
     pub template_hash: String,
     pub removed_at: Option<WallTime>,
     pub failure: Option<Failure>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub probation: Option<Probation>,
+}
+
+/// The time after a change of the template during which no outdated match counts as replaced. It ends once the
+/// template has had ready matches for `MIN_READY_DURATION`, of which none has ended early.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Probation {
+    /// The hash of the latest template that is not on probation.
+    pub previous_hash: String,
+    /// When a keeper first saw a ready match of the template, after the latest early exit.
+    ready_since: Option<WallTime>,
 }
 
 impl StoredRecord for PoolRecord {
@@ -89,8 +104,26 @@ pub(crate) struct ListedSlot {
 impl PoolRecord {
     pub fn set_template(&mut self, template: StartMatchRequest) {
         if template != self.template {
-            (self.template_hash, self.failure) = (compute_hash(&template), None);
-            self.template = template;
+            let replaced_hash = std::mem::replace(&mut self.template_hash, compute_hash(&template));
+            let previous_hash = self.probation.take().map_or(replaced_hash, |it| it.previous_hash);
+            self.probation = (!previous_hash.is_empty() && previous_hash != self.template_hash)
+                .then_some(Probation { previous_hash, ready_since: None });
+            (self.template, self.failure) = (template, None);
+        }
+    }
+
+    /// Starts the time of the probation once `slots` has a ready match of the template, or ends it.
+    pub fn advance_probation(&mut self, slots: &[ListedSlot], now: WallTime) {
+        let Some(probation) = &mut self.probation else { return };
+        let is_ready = |it: &ListedSlot| {
+            it.template_hash == self.template_hash
+                && matches!(it.slot.phase, Phase::Ready | Phase::Reserved)
+        };
+        if slots.iter().any(is_ready)
+            && measure_distance(now, *probation.ready_since.get_or_insert(now))
+                >= MIN_READY_DURATION
+        {
+            self.probation = None;
         }
     }
 
@@ -113,6 +146,9 @@ impl PoolRecord {
 
     /// Failures during a backoff are those of earlier starts, and do not count.
     pub fn record_failure(&mut self, kind: FailureKind, reason: &str, now: WallTime) {
+        if let (FailureKind::EarlyExit, Some(probation)) = (kind, &mut self.probation) {
+            probation.ready_since = None;
+        }
         if self.find_active_failure(now).is_some_and(|failure| failure.is_backing_off(now)) {
             return;
         }

@@ -115,7 +115,8 @@ pub(super) async fn create_pool(
 
 /// Change the size or the template of a pool.
 ///
-/// Only matches that are not allocated are replaced, each once its replacement is ready.
+/// Only matches that are not allocated are replaced, each once its replacement is ready and the template has had ready
+/// matches for a minute without an early exit.
 #[utoipa::path(
     post, path = "/v1/pools/{name}", params(("name" = String, Path), PoolQuery),
     request_body = UpdatePoolRequest,

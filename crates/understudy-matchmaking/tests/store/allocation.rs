@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
+use understudy_arbiter::Arbiter;
 use understudy_matchmaking::{Lifecycle, StoreError};
 use understudy_operator::api::{AllocateRequest, ErrorCode, Phase, UpdatePoolRequest};
 use understudy_testing::wait_until_async;
 
 use crate::support::{
-    BuiltinServer, POOL, TIMEOUT, TestAgent, connect_agents, find_code, retry_call, start_etcd,
+    BuiltinServer, POOL, TIMEOUT, TestAgent, connect_agents, find_code, is_transient, retry_call,
+    start_etcd,
 };
 
 /// Fills the pool, and ends its keepers.
@@ -199,4 +201,55 @@ async fn check_data_loss(is_rollback: bool) {
 #[tokio::test]
 async fn a_data_loss_restores_the_pool_and_allocates_no_earlier_match() {
     tokio::join!(check_data_loss(true), check_data_loss(false));
+}
+
+#[tokio::test]
+async fn allocations_avoid_a_shard_that_is_down_and_its_matches_are_replaced() {
+    const WARM_COUNT: u32 = 24;
+    let (root, mut shard) = tokio::join!(start_etcd(1), start_etcd(1));
+    let (operator, endpoints) =
+        (Arbiter::connect_client(&root.get_config()).await.unwrap(), shard.get_endpoints());
+    retry_call(|| operator.add_shard(&endpoints)).await.unwrap();
+    let [agent] = connect_agents(&root.get_config()).await;
+    fill_pool(&agent, WARM_COUNT).await;
+    let matches = agent.list_running_matches().await;
+    let root_matches = matches.iter().filter(|(_, record)| record.descriptor.arbiter_shard == 0);
+    let root_names = BTreeSet::from_iter(root_matches.map(|(name, _)| name.clone()));
+    shard.kill_member(0).unwrap();
+    wait_until_async(async || !agent.arbiter.is_answering(1), TIMEOUT).await;
+
+    let allocate_root_match = async |key: usize| {
+        let inspect_match = |name: String| {
+            assert!(root_names.contains(&name), "{name} is in the shard that is down");
+            std::future::ready(Ok(Some((matches[&name].descriptor.id, ()))))
+        };
+        let (key, request) = (key.to_string(), AllocateRequest::default());
+        retry_call(|| agent.store.allocate_match(POOL, &key, &request, inspect_match))
+            .await
+            .unwrap()
+            .name
+    };
+    let mut names = BTreeSet::new();
+    for key in 0..root_names.len() {
+        names.insert(allocate_root_match(key).await);
+    }
+    assert_eq!(names, root_names);
+    let error = agent.try_allocation("last", &AllocateRequest::default()).await.unwrap_err();
+    assert!(is_transient(&error), "{error}");
+
+    // The slots of the abandoned matches stay until those are stopped.
+    agent.start_keepers();
+    let slot_count = 2 * WARM_COUNT as usize - root_names.len();
+    let has_replacements =
+        async || agent.store.count_unallocated_matches(POOL).await.is_ok_and(|it| it == slot_count);
+    wait_until_async(has_replacements, TIMEOUT).await;
+    agent.wait_for_pool(|pool| pool.ready_count == WARM_COUNT).await;
+    shard.restart_member(0).unwrap();
+    wait_until_async(async || agent.count_records::<1>().await == u64::from(WARM_COUNT), TIMEOUT)
+        .await;
+    let running = agent.list_running_matches().await;
+    assert_eq!(
+        BTreeSet::from_iter(matches.into_keys().filter(|it| running.contains_key(it))),
+        root_names
+    );
 }

@@ -37,6 +37,8 @@ async fn a_new_template_replaces_only_unallocated_matches_and_a_failing_one_repl
     let allocated_name = agent.allocate_match("a", &request).await.unwrap();
 
     set_template(agent, "/new").await;
+    agent.wait_for_pool(|pool| pool.ready_count == 4).await;
+    // That includes the probation of a minute.
     agent.wait_for_pool(|pool| (pool.ready_count, pool.outdated_count) == (4, 0)).await;
     wait_until_async(async || agent.list_running_matches().await.len() == 5, TIMEOUT).await;
     for (name, record) in agent.list_running_matches().await {

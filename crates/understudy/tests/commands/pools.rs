@@ -146,7 +146,8 @@ fn allocates_from_a_pool_and_rolls_a_template_out_beside_an_allocated_match() {
         .run_command("pool update duel --warm 1 --udp 7000 --label build=2 -- ./counter handling");
     wait_for_pool(&cluster, |pool| pool["ready_count"] == 1 && pool["failure"].is_null());
     let expected = BTreeSet::from([name.to_owned()]);
-    wait_until(|| list_names(&cluster, "--label build=1") == expected, TIMEOUT);
+    // The probation of the new template takes a minute.
+    wait_until(|| list_names(&cluster, "--label build=1") == expected, 2 * TIMEOUT);
     assert_eq!(list_names(&cluster, "--pool duel --phase ready --label build=2").len(), 1);
     let token = load_admin_config(&cluster).token;
     let overview = expect_success(&mut create_curl_command(&cluster, "GET /v1/overview", &token));
