@@ -10,4 +10,4 @@
 
 **Rejected.** Halving the limit after a timeout needs state across the agents that continue a scan, and still reads all records of shard 0.
 
-**Test.** `restores_a_few_pointers_without_reading_the_records_between_them`. No test makes the range of a longer page time out.
+**Tests.** `restores_a_few_pointers_without_reading_the_records_between_them`, and `restores_the_pointers_of_a_long_page_if_the_range_of_the_root_fails`, whose relay cuts each reply with a record of shard 0.

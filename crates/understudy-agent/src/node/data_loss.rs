@@ -35,6 +35,30 @@ fn is_responsible(replica: &Replica) -> bool {
     replica.get_role() == Role::Primary || !replica.is_protected()
 }
 
+/// The members that read their records in one pass.
+#[derive(Clone, Copy)]
+struct MemberSelection {
+    loss_revision: Revision,
+    has_followers: bool,
+}
+
+impl MemberSelection {
+    fn includes_member(self, known_revision: Revision, is_responsible: bool) -> bool {
+        known_revision <= self.loss_revision && (is_responsible || self.has_followers)
+    }
+}
+
+async fn verify_in_order<V: Future<Output = ()>>(
+    loss_revision: Revision,
+    verify_members: impl Fn(MemberSelection) -> V,
+    member_count: impl Future<Output = usize>,
+) {
+    verify_members(MemberSelection { loss_revision, has_followers: false }).await;
+    let delay = FOLLOWER_DELAY_PER_MEMBER * member_count.await as u32;
+    tokio::time::sleep(delay.min(MAX_FOLLOWER_DELAY)).await;
+    verify_members(MemberSelection { loss_revision, has_followers: true }).await;
+}
+
 impl Node {
     /// Returns the records of the members on this host whose matches have been stored.
     pub(crate) async fn list_member_records(&self) -> Vec<MemberRecord> {
@@ -70,15 +94,15 @@ impl Node {
     /// Makes each replica of a shard read its record and restore it, unless it knows a revision after
     /// `loss_revision`. The followers of a working primary are last.
     pub(crate) async fn verify_shard_records(&self, shard_index: u8, loss_revision: Revision) {
-        let is_outdated = move |it: &Replica| {
-            it.get_descriptor().arbiter_shard == shard_index
-                && it.get_known_revision() <= loss_revision
+        let verify_members = |selection: MemberSelection| {
+            let is_selected = move |it: &Replica| {
+                it.get_descriptor().arbiter_shard == shard_index
+                    && selection.includes_member(it.get_known_revision(), is_responsible(it))
+            };
+            self.verify_records(is_selected, VERIFICATION_INTERVAL)
         };
-        let is_first = move |it: &Replica| is_outdated(it) && is_responsible(it);
-        self.verify_records(is_first, VERIFICATION_INTERVAL).await;
-        let member_count = self.list_member_records().await.len() as u32;
-        tokio::time::sleep(MAX_FOLLOWER_DELAY.min(FOLLOWER_DELAY_PER_MEMBER * member_count)).await;
-        self.verify_records(is_outdated, VERIFICATION_INTERVAL).await;
+        let member_count = async { self.list_member_records().await.len() };
+        verify_in_order(loss_revision, verify_members, member_count).await;
     }
 
     /// Makes shard 0 point to the running matches of other shards, so that players find them at once. The scan
@@ -95,5 +119,33 @@ impl Node {
         let is_selected =
             |it: &Replica| it.get_role() == Role::Primary && it.get_descriptor().arbiter_shard != 0;
         self.verify_records(is_selected, VERIFICATION_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_reads_after_the_primaries_and_only_if_it_has_not_learned_the_record() {
+        // The name, whether it is responsible, and the seconds until it knows a revision after the loss.
+        let members = [("primary", true, 1), ("informed", false, 2), ("uninformed", false, 1_000)];
+        let (started_at, reads) = (Instant::now(), RefCell::new(Vec::new()));
+        let verify_members = |selection: MemberSelection| {
+            let seconds = started_at.elapsed().as_secs();
+            for (name, is_responsible, restoration_seconds) in members {
+                let revision = Revision(if seconds < restoration_seconds { 7 } else { 8 });
+                if selection.includes_member(revision, is_responsible) {
+                    reads.borrow_mut().push((name, seconds));
+                }
+            }
+            async {}
+        };
+        verify_in_order(Revision(7), verify_members, async { 600 }).await;
+        assert_eq!(reads.into_inner(), [("primary", 0), ("uninformed", 3)]);
     }
 }

@@ -279,10 +279,18 @@ impl Shards {
 mod tests {
     use std::io::Write;
     use std::net::TcpStream;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::Duration;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::task::JoinSet;
+    use understudy_testing::wait_until_async;
 
     use super::*;
     use crate::store::format_fence_key;
-    use crate::{Arbiter, ListOptions};
+    use crate::{Arbiter, ArbiterConfig, ListOptions};
     use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
     use understudy_protocol::records::MatchRecord;
 
@@ -360,6 +368,78 @@ mod tests {
         assert!(shards.read_key(create_call(), 0, "matches/c").await.unwrap().is_some());
         let sent_bytes = read_sent_bytes(&root);
         assert!(sent_bytes < RECORD_BYTES as f64, "shard 0 has sent {sent_bytes} bytes");
+    }
+
+    /// Relays connections to `address`, and ends each one as soon as a reply has a run of `forbidden_byte`.
+    async fn run_relay(
+        listener: TcpListener,
+        address: String,
+        forbidden_byte: u8,
+        cut_count: Arc<AtomicUsize>,
+    ) {
+        let mut connections = JoinSet::new();
+        loop {
+            let (client, address, cut_count) =
+                (listener.accept().await.unwrap().0, address.clone(), cut_count.clone());
+            connections.spawn(async move {
+                let server = tokio::net::TcpStream::connect(address).await?;
+                let ((mut requests, mut client), (mut replies, mut server)) =
+                    (client.into_split(), server.into_split());
+                let relay_replies = async {
+                    let mut buffer = vec![0; 1 << 16];
+                    while let byte_count @ 1.. = replies.read(&mut buffer).await? {
+                        if buffer[..byte_count].windows(64).any(|it| it == [forbidden_byte; 64]) {
+                            cut_count.fetch_add(1, Ordering::Relaxed);
+                            break;
+                        }
+                        client.write_all(&buffer[..byte_count]).await?;
+                    }
+                    Ok(0)
+                };
+                tokio::select! {
+                    result = tokio::io::copy(&mut requests, &mut server) => result,
+                    result = relay_replies => result,
+                }
+            });
+        }
+    }
+
+    #[tokio::test]
+    async fn restores_the_pointers_of_a_long_page_if_the_range_of_the_root_fails() {
+        let ([root, _other], arbiter) = start_shards().await;
+        let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
+        let store = shards.get_store(create_call(), 1).await.unwrap();
+        let keys = Vec::from_iter((0..600).map(|index| format!("matches/{index:03}")));
+        for keys in keys.chunks(100) {
+            let writes =
+                keys.iter().map(|key| store.write_key(create_call(), key, None, Some(b"shard")));
+            futures_util::future::try_join_all(writes).await.unwrap();
+        }
+        shards
+            .root
+            .write_key(create_call(), "matches/300-root", None, Some(&[b'x'; 4096]))
+            .await
+            .unwrap();
+
+        let (listener, cut_count) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
+        let mut config = root.get_config();
+        let ArbiterConfig::Etcd { endpoints, .. } = &mut config else { unreachable!() };
+        let url = std::mem::replace(
+            &mut endpoints[0],
+            format!("http://{}", listener.local_addr().unwrap()),
+        );
+        tokio::spawn(run_relay(listener, url.replace("http://", ""), b'x', Arc::clone(&cut_count)));
+        let relayed = Arbiter::connect_client(&config).await.unwrap();
+        wait_until_async(
+            async || relayed.restore_pointers().await.is_ok(),
+            Duration::from_secs(60),
+        )
+        .await;
+        assert!(cut_count.load(Ordering::Relaxed) > 0, "no range has failed");
+        let reads = keys.iter().map(|key| shards.root.read_key(create_call(), key));
+        let entries = futures_util::future::try_join_all(reads).await.unwrap();
+        assert!(entries.iter().all(|it| it.as_ref().and_then(decode_pointer) == Some(1)));
     }
 
     #[tokio::test]

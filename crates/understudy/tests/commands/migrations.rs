@@ -152,3 +152,28 @@ fn the_rebalancer_withdraws_a_move_whose_target_is_drained() {
     };
     wait_until(|| (1..=3).any(has_withdrawn), TIMEOUT);
 }
+
+#[test]
+fn only_the_copy_of_a_large_match_runs_at_idle_priority() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --gateways 0");
+    // An agent starts these threads for its first work at that priority.
+    let has_idle_threads = |host: &str| {
+        let path = format!("/proc/{}/task", cluster.read_agent_pid(host).as_raw_pid());
+        let mut threads = fs::read_dir(path).unwrap().flatten();
+        threads.any(|it| fs::read(it.path().join("comm")).is_ok_and(|it| it == b"agent-copy\n"))
+    };
+    for (name, saved_bytes, expected) in [("small", 1, false), ("large", 16 << 20, true)] {
+        let members = "--copies 2 --primary-host host-1 --backup-host host-2";
+        cluster.start_match(name, &format!("{members} --env SAVED_BYTES={saved_bytes}"));
+        // The copies of the first epoch have normal priority at any size.
+        for hosts in ["--from host-1 --to host-3", "--from host-2 --to host-1"] {
+            let mut migration = cluster.create_command(&format!("match migrate {name} {hosts}"));
+            wait_until(|| migration.output().unwrap().status.success(), TIMEOUT);
+        }
+        assert_eq!(
+            ["host-1", "host-2", "host-3"].into_iter().any(has_idle_threads),
+            expected,
+            "{name}"
+        );
+    }
+}
