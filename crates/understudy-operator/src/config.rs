@@ -18,6 +18,9 @@ use crate::files::{PUBLIC_MODE, SECRET_MODE, read_toml, write_toml};
 use crate::image_config::serialize_exact_size;
 use crate::{CpuCapacity, ImageSettings, SetupError};
 
+/// The content cache keeps the files of the matches in this fraction of `memory_capacity`, beside the reservations.
+const CONTENT_MEMORY_DIVISOR: u64 = 8;
+
 /// The environment variable that names the [`AdminConfig`] file.
 pub const CONFIG_VARIABLE: &str = "UNDERSTUDY_CONFIG";
 /// The default TCP port of the operator API.
@@ -87,7 +90,8 @@ pub struct HostLimits {
     pub shard_count: Option<NonZeroUsize>,
     /// The largest number of primaries and backups together. The default is 512.
     pub replica_capacity: Option<NonZeroU32>,
-    /// The memory that replicas and spares may reserve. The default is all physical memory.
+    /// The memory that replicas and spares may reserve. The default is eight ninths of the physical memory,
+    /// since the files of the matches take up to a further eighth of this.
     #[serde(serialize_with = "serialize_exact_size")]
     pub memory_capacity: Option<ByteSize>,
     /// The cores that the matches may use. The default is all that the agent may run on.
@@ -133,7 +137,10 @@ impl HostLimits {
 
     /// Returns `memory_capacity` or its default.
     pub fn get_memory_capacity_bytes(&self) -> u64 {
-        self.memory_capacity.map_or_else(get_physical_memory_bytes, |size| size.as_u64())
+        self.memory_capacity.map_or_else(
+            || get_physical_memory_bytes() / (CONTENT_MEMORY_DIVISOR + 1) * CONTENT_MEMORY_DIVISOR,
+            |size| size.as_u64(),
+        )
     }
 
     /// Returns `cpu_capacity`, up to its default.
@@ -383,6 +390,14 @@ pub(crate) fn validate_arbiter(arbiter: &ArbiterConfig) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_default_reservations_and_the_files_of_the_matches_fit_in_the_physical_memory() {
+        let capacity_bytes = HostLimits::default().get_memory_capacity_bytes();
+        let total_bytes = capacity_bytes + capacity_bytes / CONTENT_MEMORY_DIVISOR;
+        let physical_bytes = get_physical_memory_bytes();
+        assert!((physical_bytes - 4096..=physical_bytes).contains(&total_bytes), "{total_bytes}");
+    }
 
     #[test]
     fn a_path_that_only_a_shell_would_find_is_rejected() {
