@@ -11,3 +11,10 @@
 **Cost.** Such a copy, also that of a start, takes the time of the hash. After a copy for which players wait, the first read still waits for it.
 
 **Test.** `a_restored_process_waits_for_no_large_entry_that_its_source_has_opened`.
+
+## After a copy for which players wait
+
+The target now starts the hash when it has the content, and the match resumes meanwhile. A read after the hash does not wait, and an earlier one waits only for the rest of it.
+`the_target_of_a_repair_hashes_a_large_open_file_before_the_next_read` shows that.
+
+A program that reads the file in every tick still pauses. Only a hash for each block would end that, but the process maps the file itself, so nothing sees which block it reads. To skip the hash would let a damaged disk reach a process.

@@ -204,14 +204,16 @@ impl SpareWriter {
     }
 
     /// Verifies these cache entries for the process, which would otherwise wait for that in a step.
-    pub async fn preload_entries(&self, entries: Vec<ContentHash>) -> anyhow::Result<()> {
+    pub fn preload_entries(
+        &self,
+        entries: Vec<ContentHash>,
+    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + Send + use<>> {
         let preload =
             self.access.visit_process(|it| it.hosted.process.steps.prepare_preload(entries))?;
-        run_file_operation(FILE_TIMEOUT, move |progress| {
+        Ok(run_file_operation(FILE_TIMEOUT, move |progress| {
             preload(progress);
             anyhow::Ok(())
-        })
-        .await
+        }))
     }
 
     /// Sets the OOM score of the process, which must have answered a call, since it sets a score at its start.

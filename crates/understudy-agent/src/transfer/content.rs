@@ -121,8 +121,13 @@ pub(super) async fn accept_contents(
                 complete_tree(host, content, Some(leader), check_space).await?;
             }
         }
-        if preloads_content && !offer.large_entries.is_empty() {
-            spare.preload_entries(offer.large_entries).await?;
+        if kind != TransferKind::Staging && !offer.large_entries.is_empty() {
+            let preload = spare.preload_entries(offer.large_entries)?;
+            match is_urgent {
+                // The match resumes meanwhile. A read before the end waits for the rest of the same hash.
+                true => drop(tokio::spawn(preload)),
+                false => preload.await?,
+            }
         }
         anyhow::Ok(())
     });

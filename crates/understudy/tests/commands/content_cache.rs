@@ -1,11 +1,12 @@
 //! What a host stores for its matches, on hosts that differ and on small disks.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, Write};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use understudy_testing::{enter_network_namespace, expect_success, wait_until};
 
 use crate::results::kill_hosts;
@@ -100,4 +101,33 @@ fn an_agent_starts_on_a_full_disk_and_is_usable_once_that_has_room() {
     wait_until(|| cluster.get_host_state("host-2") == "up", TIMEOUT);
     cluster.start_match("one", MEMBERS);
     expect_success(Command::new("umount").arg("--lazy").arg(state_directory));
+}
+
+#[test]
+fn the_target_of_a_repair_hashes_a_large_open_file_before_the_next_read() {
+    // It exceeds the memory for content, so an agent holds a descriptor of its entry only for a process.
+    const FILE_BYTES: u64 = 40 << 20;
+    let cluster = TestCluster::start_cluster("--hosts 3 --gateways 0 --memory-capacity 256MiB");
+    let path = cluster.get_path("assets");
+    fs::write(&path, vec![1; FILE_BYTES as usize]).unwrap();
+    let members = "--copies 2 --primary-host host-1 --backup-host host-2";
+    let path = path.display();
+    cluster.start_match(
+        "one",
+        &format!("{members} --memory 64MiB --read {path} --env OPEN_PATH={path}"),
+    );
+    let has_open_entry = |pid: i32| {
+        let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+        descriptors.any(|it| it.path().metadata().is_ok_and(|it| it.len() == FILE_BYTES))
+    };
+    cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
+    // The program prints a line in each tick, so the handler has read the file before the next ones.
+    let count_lines =
+        || cluster.create_command("match logs one").output().unwrap().stdout.lines().count();
+    let line_count = count_lines();
+    wait_until(|| count_lines() > line_count + 200, TIMEOUT);
+
+    kill_hosts(&cluster, &["host-2"]);
+    cluster.wait_until_moved("one", "host-2");
+    wait_until(|| has_open_entry(cluster.read_agent_pid("host-3").as_raw_pid()), TIMEOUT);
 }
