@@ -9,7 +9,7 @@
 The copy threads of those VMs waited for a core 50 times as long as they ran. Idle priority suits a pass over 32 MiB, but a small copy is about 20 handoffs between threads with almost no work in each.
 On one overloaded machine, the copies of new matches, which have normal priority, took 0.25 s at the median. Equal copies at idle priority took 2.8 s, which is about the time after which they lose that priority.
 
-A copy of a process with at most 4 MiB now runs at normal priority, and has no paced pass. It still waits in the queue, and still yields to repairs for which players wait.
+A copy of a process with at most 4 MiB now runs at normal priority, and has no paced pass. It still waits in the queue, and still yields to repairs for which players wait. The test is `only_the_copy_of_a_large_match_runs_at_idle_priority`.
 
 `bench failover --hosts 8 --profile small --players 1 --io drain --failures 1`, in three alternating runs of release builds on an idle machine:
 
@@ -42,7 +42,7 @@ That gain holds only for clones of one image with changed files. An independent 
 | **Blocks of about 64 entries, with boundaries that depend on the entries, and offsets that the receiver computes** | Chosen. It decodes no entry |
 | Chunks of bytes | An entry of another length shifts all later offsets, which take 630 KB |
 | Decode the entries, so that shifted ranges of children and other change times still match | An estimated 0.1 s of CPU time for each index, which is more than sending it |
-| A tree that is a base and a patch, also in the cache and in the log | It would fix MA7, but changes prerequisites, eviction and recordings. Not built |
+| A tree that is a base and a patch, also in the cache and in the log | It changes prerequisites, eviction and recordings. The fix of [MA7](bugs/MA7-changing-system-file.md) does that in the cache alone |
 
 Hosts whose packages were installed separately differ in the change time of each of those files, and gain only for the rest.
 
@@ -52,7 +52,7 @@ Hosts whose packages were installed separately differ in the change time of each
 |---|---|
 | The wait for a silent member | 3 to 6 s of the 7 to 11 s above |
 | A host above 60% of its CPU refuses a fourth member | 0 to 28 refusals in each of the first six runs. It is the reserve for takeovers, and stays |
-| Each index takes its full size in memory and on disk | 10 MB for each different tree of a cell, shared by all matches of a host |
+| Each index takes its full size in the memory of a primary | 10 MB for each different tree, shared by all matches of a host |
 | A start makes three copies in turn, after about 27 steps of the loader | 0.1 to 0.2 s on one loaded machine, of which the copies take about half. On the busy VMs the first copy and the claim alone took 0.13 to 0.49 s in two samples |
 | A host that loses the primary role during a start answers only after 10 s, since only a primary sees that the copies are complete | p99 of the starts stayed at 11 s on the 40 VMs, while p50 fell to 0.7 s. 45 of 6,205 matches had a takeover in their first second, and 118 in two. I inferred the cause from the code. The API could poll the record instead |
-| A client repeats a start at another agent after a probe of 300 ms | 476 of 6,650 starts on the 40 VMs ran twice, before [CR16](bugs/CR16-each-start-reads-all-system-files.md) was fixed. Not changed |
+| A client repeats a start at another agent after a probe of 300 ms | 476 of 6,650 starts on the 40 VMs ran twice, before [CR16](bugs/CR16-each-start-reads-all-system-files.md) had its first fix. Not changed |

@@ -5,7 +5,28 @@ At 33 starts a second that is over 40 cores, less what concurrent starts share.
 
 **Cause.** Each of the four hosts compared every file with its tree, one host after another. That was also most of the 0.4 to 0.6 s of ST1, which had been blamed on the certification of the copies.
 
-**Fix.** A comparison stays valid until the kernel reports a change (`lazy_tree/watch.rs`). Each inode gets a fanotify mark before its status is read, and the kernel queues an event before the
+**It is open.** The fix below caused [CF1](CF1-writes-without-an-event.md), a wrong answer, and was undone. Its code is in `bb0207f4` and `70c01da2`.
+
+## The floor of an exact check
+
+Only the status of a file shows each write to it. A C program that does nothing but `fstatat` for the 148,000 entries of one host gave these CPU times, in three runs each:
+
+| Method | Load average 34, ms | Load average 60, ms |
+|---|---|---|
+| `fstatat` relative to each directory, one thread | 286, 219, 282 | 415, 393, 390 |
+| The same on eight threads | 273, 269, 334 | 413, 399, 380 |
+| `statx` with only the change time and the inode, eight threads | 305, 341, 345 | |
+| Eight threads with private descriptor tables | 343, 283, 296 | |
+
+At a load average of 67 to 89 an agent took 0.44 s for its 157,000, and a start on four hosts 1,925, 2,006 and 1,933 ms, against 144, 159 and 151 ms with the marks. The median of `match start` was 0.50 to 0.67 s, against 0.14 to 0.23 s.
+`__d_lookup_rcu` takes 48% of the comparison, and the code of the agent about 15%. It now opens each directory relative to its parent, and builds no paths, which these runs cannot tell from the noise.
+A descriptor for each file would save the lookup, but needs 157,000 of them and keeps each mount busy.
+
+So the next gain needs fewer comparisons, and with that a weaker promise: three of the four are those of the followers, which could accept one that is 10 s old, as they do for an older match.
+
+## The fix that was undone
+
+A comparison stays valid until the kernel reports a change (`lazy_tree/watch.rs`). Each inode gets a fanotify mark before its status is read, and the kernel queues an event before the
 syscall returns, so an empty queue proves as much as a new comparison. Any event causes a full comparison, as before. The mounts, the resolved system paths and all without a mark are still compared at each check.
 
 Three alternating runs of 20 starts of a `small` match on four hosts, after four earlier starts. The machine was overloaded, and the new build is a development build, against a release build.
@@ -46,6 +67,3 @@ old version from another host, or `ESTALE`. A status misses further stores to a 
 | **Add them on one background thread, after two comparisons in a row have found no change** | Chosen. An agent with one start, and a tree that changes between all starts, pay nothing |
 
 **Cost.** The marks take 1 s of CPU time once for each version of the tree, keep about 1 KiB of kernel memory for each inode, and add 0.1 s to the exit of the agent. The comparison every 5 minutes now uses one thread instead of eight.
-
-**Tests.** `a_check_without_events_compares_only_the_ancestors_of_the_system_paths`, `each_kind_of_change_reaches_the_next_match_of_a_watching_agent`, `files_beyond_the_quota_of_marks_are_compared`,
-`a_write_to_a_layer_below_an_overlay_reaches_the_next_match` and `a_store_to_an_open_mapping_is_found_by_the_verification`.

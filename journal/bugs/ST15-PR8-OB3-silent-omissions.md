@@ -16,3 +16,12 @@ OB3: the home directory of the agent's user is rarely the one that the operator 
 
 **Regressions,** which an independent test found in the first fix. BF2: a system directory of 200,000 files exceeded the index of a recording, so the start failed. One that would take half of that, or exceed the free space, now stays in the system tree.
 BF3: `cluster up` failed below a directory with `[` in its name, since the check covered the components that exist too.
+
+## ST15 again
+
+The fallback left a declared directory uncopied, and only the log of the agent said so. It is gone: such a directory has the limits that `2517e9da` documents for each declared one, so the limit of 4 GiB no longer applies to it.
+It is copied, or the start fails with the cause: the free space, 1,000,000 entries, or the index of a recording. The start of BF2 is thus refused again, now on purpose. `--read /usr/lib` copies gigabytes, and the program sees those files without it.
+
+The test is now `a_declared_system_directory_is_copied_or_refused_with_the_cause`.
+
+A read path that names a socket or a device is refused. One inside a declared directory is still omitted: a refusal would end each start whose directory has a stale socket, and each with `--read /`.

@@ -17,7 +17,7 @@ use understudy_protocol::program::ProgramSpec;
 use crate::host_paths::{
     get_path_errno, get_reopening_path, mark_unreadable_directory, open_handle,
 };
-use crate::lazy_tree::{ScanStore, TreeScanner};
+use crate::lazy_tree::{ScanStore, TreeScanner, UnchangedSubtrees};
 use crate::tree_capture::{MAX_TREE_ENTRY_COUNT, capture_tree};
 use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility, convert_metadata};
 use crate::{ContentCache, LazyFiles, LazyTree, Progress, SystemTree};
@@ -64,24 +64,11 @@ impl HostFiles {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let mut additions = visibility.list_system_additions(&system.scan.details.private_paths);
+        // These are copied whole, within the limits of any other declared directory.
+        let directories = Vec::from_iter(visibility.list_declared_system_directories().cloned());
+        additions.retain(|path| !directories.iter().any(|directory| path.starts_with(directory)));
         check_system_additions(&additions, &visibility, progress)?;
-        for path in visibility.list_declared_system_directories() {
-            let is_beside = |addition: &&PathBuf| !addition.starts_with(path);
-            let extended = additions.iter().filter(is_beside).chain([path]).cloned().collect();
-            // The match can do without the copy, so that must reach no limit at which a start fails.
-            let is_copyable =
-                check_system_additions(&extended, &visibility, progress).is_ok_and(|size| {
-                    size.index_bytes <= MAX_RECORDED_INDEX_BYTES / 2
-                        && cache.check_space_beyond_reserve(size.byte_count).is_ok()
-                });
-            match is_copyable {
-                true => additions = extended,
-                false => tracing::warn!(
-                    ?path,
-                    "a declared system directory is too large to copy, and stays in the system tree"
-                ),
-            }
-        }
+        additions.extend(directories);
         let (tree, store) = (system.get_tree().clone(), system.store.clone());
         Ok(Self {
             plan: visibility.plan_declared_paths(&additions),
@@ -102,6 +89,7 @@ impl HostFiles {
             plan: &self.plan,
             store: &store,
             previous: None,
+            unchanged: &UnchangedSubtrees::default(),
             max_entry_count: MAX_TREE_ENTRY_COUNT,
             progress: &Progress::default(),
         };
@@ -206,20 +194,12 @@ impl HostFiles {
     }
 }
 
-struct AdditionSize {
-    byte_count: u64,
-    /// An estimate of the length of their indexes.
-    index_bytes: usize,
-}
-
 /// Measures the visible files below `additions`, and fails as soon as they exceed a limit.
 fn check_system_additions(
     additions: &BTreeSet<PathBuf>,
     visibility: &Visibility,
     progress: &Progress,
-) -> io::Result<AdditionSize> {
-    const ENTRY_OVERHEAD_BYTES: usize = 80;
-    let mut index_bytes = 0;
+) -> io::Result<()> {
     let (mut paths, mut entry_count, mut byte_count) = (Vec::from_iter(additions.clone()), 0, 0);
     while let Some(path) = paths.pop() {
         progress.record_advance();
@@ -230,7 +210,6 @@ fn check_system_additions(
             paths.extend(entries.map(|entry| entry.path()).take(MAX_TREE_ENTRY_COUNT));
         }
         (entry_count, byte_count) = (entry_count + 1, byte_count + metadata.len());
-        index_bytes += ENTRY_OVERHEAD_BYTES + path.file_name().unwrap_or_default().len();
         if entry_count + paths.len() > MAX_TREE_ENTRY_COUNT
             || byte_count > MAX_SYSTEM_ADDITION_BYTES
         {
@@ -244,7 +223,7 @@ fn check_system_additions(
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
     }
-    Ok(AdditionSize { byte_count, index_bytes })
+    Ok(())
 }
 
 /// Opens `path` with `O_PATH`, or fails with `ENOENT` if `access` does not cover it.

@@ -32,11 +32,6 @@ fn read_disk_sequence(status: &Statx) -> Option<u64> {
     text.ok()?.trim().parse().ok()
 }
 
-/// Returns whether no later mount gets the id of that of `directory`, as from Linux 6.8.
-pub(crate) fn has_unique_mount_id(directory: impl AsFd) -> bool {
-    read_status(directory, "".as_ref()).is_ok_and(|it| it.stx_mask & UNIQUE_MOUNT_ID.bits() != 0)
-}
-
 impl MountId {
     /// Returns the mount of `path` in `directory`, or that of `directory` if `path` is empty.
     pub fn read_id(directory: impl AsFd, path: impl AsRef<Path>) -> io::Result<Self> {

@@ -13,7 +13,7 @@ use understudy_protocol::ids::ContentHash;
 use crate::content_cache::copy_bytes;
 use crate::host_paths::{convert_path, open_regular_file};
 use crate::lazy_tree::{
-    CheckDepth, MAX_STATUS_THREAD_COUNT, ScanStore, TreeScan, TreeScanner, TreeWatch,
+    CheckDepth, MAX_STATUS_THREAD_COUNT, ScanStore, TreeScan, TreeScanner, UnchangedSubtrees,
     prepare_directory,
 };
 use crate::visibility::Visibility;
@@ -65,9 +65,6 @@ pub struct SystemFiles {
     system_paths: Option<Vec<PathBuf>>,
     hidden_paths: Vec<PathBuf>,
     store: ScanStore,
-    watch: Option<Arc<TreeWatch>>,
-    /// When the latest call of [`Self::verify_tree`] that was due began.
-    verified_at: Mutex<Instant>,
     /// Never held during I/O.
     latest: Mutex<Option<CheckedTree>>,
     /// Makes concurrent callers wait for one scan, which advances `progress`.
@@ -84,8 +81,6 @@ impl SystemFiles {
             system_paths: None,
             hidden_paths,
             store: ScanStore::new(hash_directory),
-            watch: None,
-            verified_at: Mutex::new(Instant::now()),
             latest: Mutex::default(),
             scan_lock: Mutex::default(),
             progress: Arc::default(),
@@ -97,25 +92,6 @@ impl SystemFiles {
     pub fn with_system_paths(self, system_paths: Vec<PathBuf>) -> Self {
         let store = self.store.create_sibling("system", system_paths.iter());
         Self { system_paths: Some(system_paths), store, ..self }
-    }
-
-    /// Makes the kernel report changes, so that a check compares only the files for which it cannot, and
-    /// those whose content is in `cache`.
-    pub fn with_change_notifications(self, cache: Arc<ContentCache>) -> Self {
-        let watch = TreeWatch::create_watch(cache).inspect_err(|error| {
-            tracing::info!(%error, "fanotify is unavailable, so each start compares all system files")
-        });
-        Self { watch: watch.ok().map(Arc::new), ..self }
-    }
-
-    /// Returns whether the kernel has granted those reports, which it does for 128 agents of a user.
-    pub fn has_change_notifications(&self) -> bool {
-        self.watch.is_some()
-    }
-
-    /// Returns whether a thread is preparing those reports. Until it ends, each check compares all files.
-    pub fn is_adding_marks(&self) -> bool {
-        self.watch.as_ref().is_some_and(|watch| watch.is_marking())
     }
 
     /// Returns the latest known version. It does no I/O.
@@ -171,38 +147,11 @@ impl SystemFiles {
 
     /// Returns whether [`Self::refresh_tree`] has work. It uses one thread, and delays no other caller.
     pub fn has_changed_directory(&self, progress: &Progress) -> bool {
-        let depth = CheckDepth::Directories;
-        !self.find_mounted_scan().is_some_and(|scan| {
-            (self.watch.as_ref())
-                .and_then(|watch| watch.check_unmarked_entries(&scan, depth, 1, progress))
-                .unwrap_or_else(|| scan.is_current(depth, 1, progress))
+        let scan = (self.find_latest_tree())
+            .and_then(|tree| tree.scan.confirm_mounts(&tree.visibility.plan_system_tree()));
+        !scan.is_some_and(|scan| {
+            scan.compare_tree(CheckDepth::Directories, 1, progress).is_whole_tree()
         })
-    }
-
-    /// Compares all files with those of the host, whatever the kernel has reported, unless it has done so within
-    /// `interval`. It uses one thread, and delays other callers only if it finds a change.
-    pub fn verify_tree(&self, interval: Duration, progress: &Progress) -> io::Result<()> {
-        let started_at = Instant::now();
-        if started_at.saturating_duration_since(*lock_mutex(&self.verified_at)) < interval {
-            // The start of an agent compares only the directories.
-            return self.capture_tree(Duration::MAX, progress, &mut |_| {}).map(drop);
-        }
-        let is_current = self.find_mounted_scan().is_some_and(|scan| {
-            let is_current = scan.is_current(CheckDepth::Files, 1, progress);
-            self.watch.iter().for_each(|it| it.record_comparison(&scan, started_at, is_current));
-            is_current
-        });
-        // This also finds a system path that has come to exist.
-        let depth = if is_current { CheckDepth::Directories } else { CheckDepth::Files };
-        self.check_tree(depth, Duration::ZERO, progress, &mut |_| {})?;
-        *lock_mutex(&self.verified_at) = started_at;
-        Ok(())
-    }
-
-    /// Returns the latest scan, unless one of its mounts has been replaced.
-    fn find_mounted_scan(&self) -> Option<Arc<TreeScan>> {
-        let tree = self.find_latest_tree()?;
-        tree.scan.confirm_mounts(&tree.visibility.plan_system_tree())
     }
 
     /// See [`Visibility::for_system`].
@@ -228,32 +177,37 @@ impl SystemFiles {
             Some(latest) => (Some(latest.tree.scan.clone()), latest.files_checked_at),
             None => (self.store.load_scan().map(Arc::new), None),
         };
-        let current =
-            previous.as_ref().and_then(|scan| scan.confirm_mounts(&plan)).filter(|scan| {
-                scan.details.scope == visibility.hash_scope(&plan)
-                    && match &self.watch {
-                        Some(watch) => watch.check_scan(scan, depth, &self.progress),
-                        None => scan.is_current(depth, MAX_STATUS_THREAD_COUNT, &self.progress),
-                    }
-            });
-        let (scan, files_checked_at) = match current {
-            Some(scan) if depth == CheckDepth::Directories => (scan, checked_at),
-            Some(scan) => (scan, Some(started_at)),
-            None => {
-                let scanner = TreeScanner {
-                    visibility: &visibility,
-                    plan: &plan,
-                    store: &self.store,
-                    previous: previous.as_deref(),
-                    max_entry_count: MAX_SYSTEM_ENTRY_COUNT,
-                    progress: &self.progress,
-                };
-                let scan = scanner.scan_tree(report_progress).map_err(|error| {
-                    io::Error::other(format!("cannot hash the system directories: {error}"))
-                })?;
-                (Arc::new(scan), Some(started_at))
-            }
+        let comparable = (previous.as_ref().and_then(|scan| scan.confirm_mounts(&plan)))
+            .filter(|scan| scan.details.scope == visibility.hash_scope(&plan));
+        let compare_tree = |depth| match &comparable {
+            Some(scan) => scan.compare_tree(depth, MAX_STATUS_THREAD_COUNT, &self.progress),
+            None => UnchangedSubtrees::default(),
         };
+        let unchanged = compare_tree(depth);
+        let (scan, files_checked_at) =
+            match comparable.clone().filter(|_| unchanged.is_whole_tree()) {
+                Some(scan) if depth == CheckDepth::Directories => (scan, checked_at),
+                Some(scan) => (scan, Some(started_at)),
+                None => {
+                    let unchanged = match depth {
+                        CheckDepth::Directories => compare_tree(CheckDepth::Files),
+                        CheckDepth::Files => unchanged,
+                    };
+                    let scanner = TreeScanner {
+                        visibility: &visibility,
+                        plan: &plan,
+                        store: &self.store,
+                        previous: previous.as_deref(),
+                        unchanged: &unchanged,
+                        max_entry_count: MAX_SYSTEM_ENTRY_COUNT,
+                        progress: &self.progress,
+                    };
+                    let scan = scanner.scan_tree(report_progress).map_err(|error| {
+                        io::Error::other(format!("cannot hash the system directories: {error}"))
+                    })?;
+                    (Arc::new(scan), Some(started_at))
+                }
+            };
         let tree = Arc::new(SystemTree { visibility, scan, store: self.store.clone() });
         *lock_mutex(&self.latest) = Some(CheckedTree {
             tree: tree.clone(),

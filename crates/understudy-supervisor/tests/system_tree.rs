@@ -16,7 +16,7 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::{
     ContentCache, HostFiles, LazyFiles, LazyTree, Progress, SystemFiles, SystemTree,
 };
-use understudy_testing::{enter_wrapper, expect_success, wait_until};
+use understudy_testing::{enter_wrapper, expect_success};
 
 /// A scan trusts the version of a file only if that is older than 2 s.
 const SETTLING_TIME: Duration = Duration::from_millis(2_100);
@@ -63,7 +63,6 @@ impl Machine {
         let hidden_paths = vec![self.get_path("usr/lib/state")];
         SystemFiles::new(hidden_paths, Some(&self.directory.path().join("hashes")))
             .with_system_paths(vec![self.get_path("usr/lib")])
-            .with_change_notifications(self.cache.clone())
     }
 
     /// Returns what a match with `tree` reads from `name` on this machine, or the errno.
@@ -166,25 +165,8 @@ fn an_upgrade_changes_the_tree_of_the_next_match_only() {
     }
 }
 
-/// Scans the files, and compares them until they have marks.
-fn add_marks(agent: &SystemFiles) -> Arc<SystemTree> {
-    let [.., tree] = [(); 3].map(|()| capture_tree(agent));
-    wait_until(|| !agent.is_adding_marks(), Duration::from_secs(60));
-    tree
-}
-
-fn start_watching_agent(machine: &Machine) -> (SystemFiles, Arc<SystemTree>) {
-    // Other agents of this user may hold all fanotify groups.
-    let mut agent = None;
-    let has_group = || agent.insert(machine.start_agent()).has_change_notifications();
-    wait_until(has_group, Duration::from_secs(300));
-    let agent = agent.unwrap();
-    let tree = add_marks(&agent);
-    (agent, tree)
-}
-
 #[test]
-fn each_kind_of_change_reaches_the_next_match_of_a_watching_agent() {
+fn each_kind_of_change_reaches_the_next_match_and_gives_the_tree_of_a_first_scan() {
     fn rename(machine: &Machine, old_name: &str, new_name: &str) {
         fs::rename(machine.get_path(old_name), machine.get_path(new_name)).unwrap();
     }
@@ -195,7 +177,7 @@ fn each_kind_of_change_reaches_the_next_match_of_a_watching_agent() {
             fs::hard_link(it.get_path(NAME), it.get_path("new-link")).unwrap();
             fs::write(it.get_path("new-link"), "b").unwrap();
         },
-        |it| fs::write(it.get_path("old-link"), "b").unwrap(),
+        |it| fs::write(it.get_path("usr/lib/other/link"), "b").unwrap(),
         |it| {
             let file = File::options().read(true).write(true).open(it.get_path(NAME)).unwrap();
             // SAFETY: Only this test writes to the file, and nothing truncates it.
@@ -213,69 +195,114 @@ fn each_kind_of_change_reaches_the_next_match_of_a_watching_agent() {
     ];
     let machines = changes.map(|_| Machine::new(env!("CARGO_TARGET_TMPDIR")));
     for machine in &machines {
-        machine.write_file(NAME, "a");
+        for name in [NAME, "usr/lib/deep/er/file", "usr/lib/other/er/private"] {
+            machine.write_file(name, "a");
+        }
+        machine.set_mode("usr/lib/other/er/private", 0o600);
         machine.write_file("next/lib/deep/file", "b");
     }
-    fs::hard_link(machines[2].get_path(NAME), machines[2].get_path("old-link")).unwrap();
+    fs::hard_link(machines[2].get_path(NAME), machines[2].get_path("usr/lib/other/link")).unwrap();
     std::thread::sleep(SETTLING_TIME);
-    let agents = machines.each_ref().map(start_watching_agent);
-    for (index, (machine, (agent, _))) in machines.iter().zip(&agents).enumerate() {
-        changes[index](machine);
-        assert_eq!(machine.read_file(agent, &capture_tree(agent), NAME), Ok("b".into()), "{index}");
-    }
+    for (index, (machine, apply_change)) in machines.iter().zip(changes).enumerate() {
+        let agent = machine.start_agent();
+        capture_tree(&agent);
+        apply_change(machine);
+        let tree = capture_tree(&agent);
+        assert_eq!(machine.read_file(&agent, &tree, NAME), Ok("b".into()), "{index}");
+        let expected = capture_tree(&machine.start_agent());
+        assert_eq!(tree.get_tree().get_reference(), expected.get_tree().get_reference(), "{index}");
 
-    // The inodes of the new trees get marks too.
-    std::thread::sleep(SETTLING_TIME);
-    for (index, (machine, (agent, _))) in machines.iter().zip(&agents).enumerate() {
-        add_marks(agent);
-        machine.write_file("usr/lib/deep/added", "c");
-        let content = machine.read_file(agent, &capture_tree(agent), "usr/lib/deep/added");
+        // An omission in a subtree that was not read again is still checked.
+        machine.write_file("usr/lib/other/er/private", "c");
+        let content = machine.read_file(&agent, &capture_tree(&agent), "usr/lib/other/er/private");
         assert_eq!(content, Ok("c".into()), "{index}");
     }
 }
 
-/// Returns what the next match reads after a store to a mapping that stays open, and after `prepare_start`.
-fn read_after_store(
-    used_name: Option<&str>,
-    prepare_start: fn(&SystemFiles),
-) -> Result<String, i32> {
-    // On tmpfs too, the first store to a page changes the times.
+#[test]
+fn a_change_of_one_file_makes_a_scan_read_no_unchanged_subtree() {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+    let machine = Machine::new("/tmp");
+    machine.write_file("usr/lib/unchanged/file", "a");
+    std::thread::sleep(SETTLING_TIME);
+    let agent = machine.start_agent();
+    capture_tree(&agent);
+    let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&events, machine.get_path("usr/lib/unchanged"), WatchFlags::ACCESS).unwrap();
+    machine.write_file("usr/lib/rules", "b");
+    let tree = capture_tree(&agent);
+    assert_eq!(rustix::io::read(&events, &mut [0; 1024]), Err(rustix::io::Errno::AGAIN));
+    assert_eq!(machine.read_file(&agent, &tree, "usr/lib/unchanged/file").unwrap(), "a");
+}
+
+#[test]
+fn the_cache_stores_only_the_difference_of_each_new_index() {
     let machine = Machine::new("/dev/shm");
-    machine.write_file("usr/lib/equal", "a");
+    for index in 0..5_000 {
+        machine.write_file(&format!("usr/lib/tree/{}/{index}", index % 1_000), "");
+    }
+    let (agent, progress) = (machine.start_agent(), &Progress::default());
+    let store_next_tree = || {
+        let tree = capture_tree(&agent).get_tree().clone();
+        tree.store_index(&machine.cache, progress).unwrap();
+        tree
+    };
+    store_next_tree();
+    for name in ["usr/lib/rules", "usr/lib/added", "usr/lib/directory/added"] {
+        machine.write_file(name, "b");
+        let tree = store_next_tree();
+        let reference = tree.get_reference();
+        let path = machine.cache.get_directory().join(reference.hash.to_string());
+        let mut stored_bytes = fs::read(&path).unwrap();
+        assert!(stored_bytes.len() as u64 * 3 < reference.size, "{name}: {}", stored_bytes.len());
+        let read_index = || machine.cache.read_entry(&reference.hash).map(LazyTree::from_index);
+        assert_eq!(read_index().unwrap().get_reference(), reference);
+
+        *stored_bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, stored_bytes).unwrap();
+        assert!(!machine.cache.preload_content(reference, progress).unwrap());
+        tree.store_index(&machine.cache, progress).unwrap();
+        assert_eq!(read_index().unwrap().get_reference(), reference);
+    }
+}
+
+/// Returns what the next match reads after a store to a mapping that stays open.
+fn read_after_store(parent: &str, is_page_dirty: bool) -> Result<String, i32> {
+    let machine = Machine::new(parent);
     let file = machine.write_file("usr/lib/rules", "a");
     // SAFETY: Only this test writes to the file, and nothing truncates it.
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    if is_page_dirty {
+        mapping.copy_from_slice(b"a");
+    }
     std::thread::sleep(SETTLING_TIME);
-    let (agent, _) = start_watching_agent(&machine);
-    let tree = capture_tree(&agent);
-    if let Some(name) = used_name {
-        assert_eq!(machine.read_file(&agent, &tree, name).unwrap(), "a");
+    let agent = machine.start_agent();
+    for _ in 0..4 {
+        capture_tree(&agent);
+        // It leaves time for work in the background.
+        std::thread::sleep(Duration::from_millis(50));
     }
     mapping.copy_from_slice(b"b");
-    prepare_start(&agent);
     machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules")
 }
 
 #[test]
-fn a_store_to_an_open_mapping_is_found_at_once_if_the_old_content_is_cached() {
-    for name in ["usr/lib/rules", "usr/lib/equal"] {
-        assert_eq!(read_after_store(Some(name), |_| {}), Ok("b".into()), "{name}");
-    }
+fn a_store_to_an_open_mapping_reaches_the_next_match() {
+    // On tmpfs too, the first store to a page changes the times.
+    assert_eq!(read_after_store("/dev/shm", false), Ok("b".into()));
 }
 
 #[test]
-fn a_store_to_an_open_mapping_is_found_by_the_verification() {
-    let verify_tree =
-        |agent: &SystemFiles| agent.verify_tree(Duration::ZERO, &Progress::default()).unwrap();
-    assert_eq!(read_after_store(None, verify_tree), Ok("b".into()));
+fn a_store_to_a_page_that_was_dirty_at_the_scan_reaches_the_next_match() {
+    assert_eq!(read_after_store(env!("CARGO_TARGET_TMPDIR"), true), Ok("b".into()));
 }
 
 mod known_issues {
     #[test]
-    #[should_panic(expected = "CF1: the next match gets Err(116)")]
-    fn a_store_to_an_open_mapping_reaches_the_next_match() {
-        let content = super::read_after_store(None, |_| {});
-        assert!(content == Ok("b".into()), "CF1: the next match gets {content:?}");
+    #[should_panic(expected = "SY1: the next match gets Err(116)")]
+    fn a_further_store_to_a_page_on_tmpfs_reaches_the_next_match() {
+        let content = super::read_after_store("/dev/shm", true);
+        assert!(content == Ok("b".into()), "SY1: the next match gets {content:?}");
     }
 }
 
@@ -294,32 +321,11 @@ fn a_write_to_a_layer_below_an_overlay_reaches_the_next_match() {
         Command::new("mount").args(["-t", "overlay", "overlay", "-o", &options]).arg(&path),
     );
     std::thread::sleep(SETTLING_TIME);
-    let (agent, _) = start_watching_agent(&machine);
+    let agent = machine.start_agent();
+    capture_tree(&agent);
     machine.write_file("lower/rules", "b");
     assert_eq!(machine.read_file(&agent, &capture_tree(&agent), "usr/lib/rules").unwrap(), "b");
     expect_success(Command::new("umount").arg(&path));
-}
-
-#[test]
-fn files_beyond_the_quota_of_marks_are_compared() {
-    if !enter_wrapper(&["unshare", "--map-root-user"]) {
-        return;
-    }
-    fs::write("/proc/sys/user/max_fanotify_marks", "3").unwrap();
-    let machines = [0, 1, 2].map(|_| Machine::new("/dev/shm"));
-    let get_name = |index| format!("usr/lib/{index}/file");
-    for machine in &machines {
-        (0..machines.len()).for_each(|index| drop(machine.write_file(&get_name(index), "a")));
-    }
-    std::thread::sleep(SETTLING_TIME);
-    for (index, machine) in machines.iter().enumerate() {
-        let (agent, _) = start_watching_agent(machine);
-        machine.write_file(&get_name(index), "b");
-        assert_eq!(
-            machine.read_file(&agent, &capture_tree(&agent), &get_name(index)).unwrap(),
-            "b"
-        );
-    }
 }
 
 #[test]
@@ -401,26 +407,39 @@ fn a_check_of_the_directories_finds_a_replaced_file_that_is_a_system_path() {
 }
 
 #[test]
-fn a_declared_system_directory_is_copied_unless_it_exceeds_the_limit() {
+fn a_declared_system_directory_is_copied_or_refused_with_the_cause() {
     let machine = Machine::new("/tmp");
     machine.write_file("usr/lib/private", "");
     machine.set_mode("usr/lib/private", 0o600);
-    let is_copied = || {
-        let files = machine.open_host_files("usr/lib").unwrap();
-        let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
+    let is_copied = |files: HostFiles, is_recorded| {
+        let results = files.capture_declared_paths(is_recorded, &Progress::default())?;
         let path = machine.get_path("usr/lib/").into_os_string().into_vec();
-        results.iter().filter_map(FileResult::get_content).any(|content| content.path == path)
+        let mut contents = results.iter().filter_map(FileResult::get_content);
+        std::io::Result::Ok(contents.any(|content| content.path == path))
     };
-    assert!(is_copied());
-    machine.write_file("usr/lib/huge", "").set_len((4 << 30) + 1).unwrap();
-    assert!(!is_copied());
+    assert!(is_copied(machine.open_host_files("usr/lib").unwrap(), false).unwrap());
 
-    // These names would take over half of what a recording allows.
+    // The system tree is older than these files, so that it does not hash them.
+    let program = ProgramSpec {
+        read_paths: vec![machine.get_path("usr/lib").display().to_string()],
+        ..ProgramSpec::new("/absent", Vec::new())
+    };
+    let tree = capture_tree(&machine.start_agent());
+    let open_files = || {
+        HostFiles::new(&program, tree.clone(), machine.cache.clone(), &Progress::default()).unwrap()
+    };
+    machine.write_file("usr/lib/huge", "").set_len(15 << 40).unwrap();
+    let error = is_copied(open_files(), false).unwrap_err().to_string();
+    assert!(error.contains("usr/lib: ") && error.contains("bytes are needed"), "{error}");
+
+    // These names exceed what a recording allows.
     fs::remove_file(machine.get_path("usr/lib/huge")).unwrap();
-    for index in 0..20_000 {
+    for index in 0..45_000 {
         File::create(machine.get_path(&format!("usr/lib/{index:0>250}"))).unwrap();
     }
-    assert!(!is_copied());
+    assert!(is_copied(open_files(), false).unwrap());
+    let error = is_copied(open_files(), true).unwrap_err().to_string();
+    assert!(error.contains("usr/lib: ") && error.contains("that a recording allows"), "{error}");
 }
 
 #[test]

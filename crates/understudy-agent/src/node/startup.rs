@@ -65,13 +65,9 @@ fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
 }
 
 /// Returns the system files once they are hashed, so that no match waits for that.
-fn hash_system_files(
-    config: &AgentConfig,
-    cache: Arc<ContentCache>,
-) -> std::io::Result<SystemFiles> {
+fn hash_system_files(config: &AgentConfig) -> std::io::Result<SystemFiles> {
     let hash_directory = find_hash_directory(Some(config.state_directory.join("hashes")));
-    let mut system_files = SystemFiles::new(list_hidden_paths(config), hash_directory.as_deref())
-        .with_change_notifications(cache);
+    let mut system_files = SystemFiles::new(list_hidden_paths(config), hash_directory.as_deref());
     if let Some(paths) = &config.system_paths {
         system_files = system_files.with_system_paths(paths.clone());
     }
@@ -128,8 +124,8 @@ impl Node {
         );
         let images = Images::open_store(config, list_hidden_paths(config), &content_cache)?;
         let system_files = tokio::task::spawn_blocking({
-            let (config, cache) = (config.clone(), content_cache.clone());
-            move || hash_system_files(&config, cache)
+            let config = config.clone();
+            move || hash_system_files(&config)
         });
         let launcher = Launcher::new(content_cache.clone(), ContentPolicy::Isolated)
             .context("cannot prepare the match runtime")?;

@@ -128,7 +128,7 @@ fn find_version(reference: &ContentReference) -> Option<FileVersion> {
 /// Makes each later write to `file` through a shared mapping change its ctime, and returns whether that is
 /// possible. Linux updates the ctime only at the first write to a clean page, so this starts the write-back
 /// of dirty ones. Unlike `fdatasync`, that costs nothing for a clean file.
-fn protect_mapped_pages(file: &File, size: u64, progress: &Progress) -> bool {
+pub(crate) fn protect_mapped_pages(file: &File, size: u64, progress: &Progress) -> bool {
     const RAMFS_MAGIC: i64 = 0x8584_58f6;
     match rustix::fs::fstatfs(file).map(|status| status.f_type) {
         // These have no write-back.

@@ -148,7 +148,7 @@ pub struct ContentReader<Cache> {
     loader: Arc<Loader>,
     file: File,
     offset: u64,
-    /// Absent for a sealed file.
+    /// Absent for a memory file, whose bytes have been verified.
     hasher: Option<blake3::Hasher>,
 }
 
@@ -159,10 +159,12 @@ impl<Cache: AsRef<ContentCache>> ContentReader<Cache> {
         let (file, hasher) = match cache.as_ref().find_sealed_content(hash) {
             Some(sealed) => (sealed.clone_descriptor()?, None),
             None => {
-                let result = File::open(cache.as_ref().get_entry_path(hash));
-                let file =
-                    result.map_err(|error| cache.as_ref().record_error(hash, &loader, error));
-                (file?, Some(blake3::Hasher::new()))
+                let cache = cache.as_ref();
+                let (result, hasher) = match cache.find_delta(hash) {
+                    Some(delta) => (cache.open_delta(&delta), None),
+                    None => (File::open(cache.get_entry_path(hash)), Some(blake3::Hasher::new())),
+                };
+                (result.map_err(|error| cache.record_error(hash, &loader, error))?, hasher)
             }
         };
         Ok(Self { cache, hash: *hash, size, loader, file, offset: 0, hasher })
@@ -222,7 +224,15 @@ impl ContentCache {
         let Ok((size, loader)) = self.find_loader(hash) else { return Ok(false) };
         progress.set_dependency(&loader.progress);
         let _guard = loader.verified_at.lock().expect("lock is not poisoned");
-        if self.find_sealed_content(hash).is_none()
+        // No process opens such an entry, so it takes no memory.
+        if let Some(delta) = self.find_delta(hash) {
+            if let Err(error) =
+                self.read_delta(&delta).map_err(|it| self.record_error(hash, &loader, it))
+                && self.contains_hash(hash)
+            {
+                return Err(error);
+            }
+        } else if self.find_sealed_content(hash).is_none()
             && let Some(memory) = self.budget.allocate_memory(size)?
             && let Err(error) = self.fill_memory(hash, &loader, memory)
             && self.contains_hash(hash)

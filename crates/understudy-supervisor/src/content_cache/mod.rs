@@ -1,5 +1,6 @@
 //! The content-addressed cache of the files that matches read.
 
+mod deltas;
 mod import;
 mod memory;
 mod space;
@@ -20,8 +21,11 @@ use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::store::ContentStore;
 use understudy_protocol::ids::ContentHash;
 
+pub(crate) use self::deltas::DeltaBase;
+use self::deltas::StoredDelta;
 pub(crate) use self::import::{
     FileStatus, FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile, copy_bytes,
+    protect_mapped_pages,
 };
 use self::import::{ImportKey, ImportSlot};
 pub use self::memory::ContentReader;
@@ -34,7 +38,8 @@ use crate::Progress;
 
 const TEMPORARY_PREFIX: &str = "partial-";
 
-/// The entries in memory take at most this fraction of the memory of the host.
+/// The entries in memory take at most this fraction of the memory of the host. The default of `memory_capacity`
+/// leaves room for it.
 const MEMORY_DIVISOR: u64 = 8;
 
 /// The time for which an entry that no match uses stays in memory.
@@ -48,6 +53,18 @@ struct Entry {
     is_damaged: bool,
     sealed: Option<Arc<SealedContent>>,
     loader: Arc<Loader>,
+    delta: Option<Arc<StoredDelta>>,
+}
+
+impl Entry {
+    fn new(size: u64) -> Self {
+        let (last_used, loader) = (Instant::now(), Arc::default());
+        Self { size, last_used, is_damaged: false, sealed: None, loader, delta: None }
+    }
+
+    fn get_disk_size(&self) -> u64 {
+        self.delta.as_ref().map_or(self.size, |delta| delta.delta_bytes)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -57,6 +74,8 @@ struct Entries {
     tree_parts: HashMap<ContentHash, HashSet<ContentHash>>,
     /// The sorted hashes of the files in each pack. All versions of a tree share them.
     pack_members: HashMap<ContentHash, Vec<ContentHash>>,
+    /// The base of the next delta.
+    delta_base: Option<Arc<dyn DeltaBase>>,
 }
 
 impl Entries {
@@ -149,11 +168,6 @@ impl ContentCache {
         })
     }
 
-    /// Returns the hashes of all entries. It does no I/O, and counts as no use.
-    pub(crate) fn list_hashes(&self) -> HashSet<ContentHash> {
-        self.lock_entries().by_hash.keys().copied().collect()
-    }
-
     pub(crate) fn find_size(&self, hash: &ContentHash) -> Option<u64> {
         self.lock_entries().by_hash.get(hash).map(|entry| entry.size)
     }
@@ -223,17 +237,30 @@ impl ContentCache {
     fn commit_entry(&self, partial: PartialEntry) -> io::Result<()> {
         let (hash, size) = partial.get_identity();
         let sealed = partial.memory.map(UnsealedContent::seal_content).transpose()?;
+        self.persist_entry(
+            hash,
+            Entry { sealed, ..Entry::new(size) },
+            partial.file,
+            partial.is_linked,
+        )
+    }
+
+    fn persist_entry(
+        &self,
+        hash: ContentHash,
+        entry: Entry,
+        file: NamedTempFile,
+        is_linked: bool,
+    ) -> io::Result<()> {
         let _guard = self.lock_directory();
         // An undamaged entry stays, so that all processes share its memory.
         if !self.contains_hash(&hash) {
             // A rename between two links to one file would leave both.
-            if partial.is_linked {
+            if is_linked {
                 let _ = fs::remove_file(self.get_entry_path(&hash));
             }
-            partial.file.persist(self.get_entry_path(&hash))?;
-            let (last_used, loader) = (Instant::now(), Arc::default());
-            let entry = Entry { size, last_used, is_damaged: false, sealed, loader };
-            self.lock_entries().by_hash.insert(hash, entry);
+            file.persist(self.get_entry_path(&hash))?;
+            self.lock_entries().by_hash.insert(hash, Entry { last_used: Instant::now(), ..entry });
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use understudy_protocol::ids::ContentHash;
 
-use super::{ContentCache, Entries};
+use super::{ContentCache, Entries, Entry};
 
 /// The entries that no match uses take at most this fraction of the space that is still free.
 const UNUSED_DIVISOR: u64 = 4;
@@ -43,7 +43,7 @@ impl Entries {
         let mut unused: HashMap<_, _> = self
             .by_hash
             .iter()
-            .map(|(hash, entry)| (hash, (entry.last_used, entry.size)))
+            .map(|(hash, entry)| (hash, (entry.last_used, entry.get_disk_size())))
             .collect();
         for (tree, parts) in &self.tree_parts {
             let tree_last_used = self.by_hash.get(tree).map(|entry| entry.last_used);
@@ -130,7 +130,7 @@ impl ContentCache {
             if lacks_space || has_refused_copy { 0 } else { free_bytes / UNUSED_DIVISOR };
         in_use.iter().for_each(|hash| _ = self.contains_hash(hash));
         let entries = self.lock_entries();
-        let total_bytes: u64 = entries.by_hash.values().map(|entry| entry.size).sum();
+        let total_bytes: u64 = entries.by_hash.values().map(Entry::get_disk_size).sum();
         let age = (total_bytes > max_bytes).then(|| entries.find_eviction_age(in_use, max_bytes));
         drop(entries);
         age.flatten().map_or(Ok(()), |age| self.remove_unused(in_use, age.max(min_age)))

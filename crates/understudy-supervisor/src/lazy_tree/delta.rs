@@ -1,17 +1,20 @@
 //! Sends an index to a host that has a similar one. The system trees of a fleet mostly differ in a few entries.
 //!
 //! Both hosts divide their entries into blocks, whose boundaries depend on the entries alone. The receiver names its
-//! blocks by their hashes, and gets the entries of all others. It computes the offsets, which any change shifts.
+//! blocks by their hashes, and gets the entries of all others. It computes the offsets and the ranges of children, which any change shifts.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
-use understudy_protocol::codec::{decode_value, encode_value};
-use understudy_protocol::files::ContentReference;
+use understudy_protocol::codec::{decode_prefix, decode_value, encode_into, encode_value};
+use understudy_protocol::files::index::EntryBody;
+use understudy_protocol::files::{ContentReference, FileMetadata};
 
 use super::LazyTree;
+use crate::content_cache::DeltaBase;
 
 /// A block has about 4 KiB, so the hashes take 0.2% of an index.
 const MEAN_BLOCK_ENTRY_COUNT: u64 = 64;
@@ -28,11 +31,27 @@ enum Part<'a> {
     Entry(&'a [u8]),
 }
 
-/// The encoded entries of an index, of which the pack list counts as the last.
+/// The encoded entries of an index, of which the pack list counts as the last. Each range of children starts at 0.
 struct BlockList<'a> {
-    entries: Vec<&'a [u8]>,
+    entries: Vec<Cow<'a, [u8]>>,
     /// The range of the entries of each block, and its hash.
     blocks: Vec<(Range<usize>, u64)>,
+}
+
+/// Returns the encoded `entry`, with the range that `create_range` gives for the number of its children.
+fn replace_child_range(
+    entry: &[u8],
+    create_range: impl FnOnce(u32) -> Range<u32>,
+) -> Cow<'_, [u8]> {
+    let find_range = || {
+        let (_, body) = decode_prefix::<(&[u8], FileMetadata)>(entry).ok()?;
+        let EntryBody::Children(range) = decode_value(body).ok()? else { return None };
+        Some((&entry[..entry.len() - body.len()], range))
+    };
+    let Some((head, range)) = find_range() else { return entry.into() };
+    let mut bytes = head.to_vec();
+    encode_into(&EntryBody::Children(create_range(range.len() as u32)), &mut bytes);
+    bytes.into()
 }
 
 impl<'a> BlockList<'a> {
@@ -44,19 +63,44 @@ impl<'a> BlockList<'a> {
             offsets.get(position).map_or(index.len(), |it| u32::from_le_bytes(*it) as usize)
         };
         let (mut entries, mut blocks, mut first_position) = (Vec::new(), Vec::new(), 0);
+        let mut block_bytes = Vec::new();
         for position in 0..offsets.len() {
-            let end = get_offset(position + 1);
-            let entry = index.get(get_offset(position)..end)?;
+            let entry = index.get(get_offset(position)..get_offset(position + 1))?;
+            let entry = replace_child_range(entry, |child_count| 0..child_count);
+            let is_boundary = XxHash3_64::oneshot(&entry).is_multiple_of(MEAN_BLOCK_ENTRY_COUNT);
+            block_bytes.extend_from_slice(&entry);
             entries.push(entry);
-            if XxHash3_64::oneshot(entry).is_multiple_of(MEAN_BLOCK_ENTRY_COUNT)
-                || entries.len() == offsets.len()
-            {
-                let hash = XxHash3_64::oneshot(&index[get_offset(first_position)..end]);
-                blocks.push((first_position..entries.len(), hash));
+            if is_boundary || entries.len() == offsets.len() {
+                blocks.push((first_position..entries.len(), XxHash3_64::oneshot(&block_bytes)));
                 first_position = entries.len();
+                block_bytes.clear();
             }
         }
         Some(Self { entries, blocks })
+    }
+}
+
+fn encode_delta(index: &[u8], block_hashes: &[u64]) -> Option<Vec<u8>> {
+    let base_indexes: HashMap<_, u32> = block_hashes.iter().copied().zip(0..).collect();
+    let (BlockList { entries, blocks }, mut parts) = (BlockList::divide_index(index)?, Vec::new());
+    for (range, hash) in blocks {
+        match base_indexes.get(&hash) {
+            Some(index) => parts.push(Part::Block(*index)),
+            None => parts.extend(entries[range].iter().map(|entry| Part::Entry(entry))),
+        }
+    }
+    let delta = encode_value(&parts);
+    Some(if delta.len() <= MAX_DELTA_BYTES { delta } else { encode_value(&Vec::<Part>::new()) })
+}
+
+impl DeltaBase for LazyTree {
+    fn restore_content(&self, delta: &[u8], expected: &ContentReference) -> Option<Box<[u8]>> {
+        Some(self.apply_delta(delta, expected)?.index)
+    }
+
+    fn compute_delta(&self, content: &[u8], reference: &ContentReference) -> Option<Vec<u8>> {
+        encode_delta(content, &self.list_block_hashes())
+            .filter(|delta| self.apply_delta(delta, reference).is_some())
     }
 }
 
@@ -69,17 +113,7 @@ impl LazyTree {
 
     /// Returns what turns the base with `block_hashes` into this tree, or `None` if its index is malformed.
     pub fn encode_delta(&self, block_hashes: &[u64]) -> Option<Vec<u8>> {
-        let base_indexes: HashMap<_, u32> = block_hashes.iter().copied().zip(0..).collect();
-        let (BlockList { entries, blocks }, mut parts) =
-            (BlockList::divide_index(&self.index)?, Vec::new());
-        for (range, hash) in blocks {
-            match base_indexes.get(&hash) {
-                Some(index) => parts.push(Part::Block(*index)),
-                None => parts.extend(entries[range].iter().copied().map(Part::Entry)),
-            }
-        }
-        let delta = encode_value(&parts);
-        Some(if delta.len() <= MAX_DELTA_BYTES { delta } else { encode_value(&Vec::<Part>::new()) })
+        encode_delta(&self.index, block_hashes)
     }
 
     /// Returns the tree that the untrusted `delta` makes of this one, if that is the `expected` tree.
@@ -87,14 +121,25 @@ impl LazyTree {
         let (base, parts) =
             (BlockList::divide_index(&self.index)?, decode_value::<Vec<Part>>(delta));
         let (mut entries, mut byte_count) = (Vec::new(), INTEGER_BYTES);
-        for part in &parts.ok()? {
-            let added_entries = match part {
-                Part::Block(index) => &base.entries[base.blocks.get(*index as usize)?.0.clone()],
-                Part::Entry(entry) => std::slice::from_ref(entry),
-            };
-            byte_count += added_entries.iter().map(|it| INTEGER_BYTES + it.len()).sum::<usize>();
-            (byte_count as u64 <= expected.size).then_some(())?;
-            entries.extend_from_slice(added_entries);
+        // In the order of a scan, the children of each directory follow those of the preceding one.
+        let mut child_end = 1_u32;
+        let mut add_entry = |entry| {
+            let entry = replace_child_range(entry, |child_count| {
+                let start = child_end;
+                child_end = start.saturating_add(child_count);
+                start..child_end
+            });
+            byte_count += INTEGER_BYTES + entry.len();
+            entries.push(entry);
+            (byte_count as u64 <= expected.size).then_some(())
+        };
+        for part in parts.ok()? {
+            match part {
+                Part::Block(index) => base.entries[base.blocks.get(index as usize)?.0.clone()]
+                    .iter()
+                    .try_for_each(|entry| add_entry(&**entry))?,
+                Part::Entry(entry) => add_entry(entry)?,
+            }
         }
         let mut index = Vec::with_capacity(byte_count);
         index.extend(u32::try_from(entries.len().checked_sub(1)?).ok()?.to_le_bytes());

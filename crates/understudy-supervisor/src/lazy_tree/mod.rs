@@ -1,13 +1,10 @@
 //! Trees whose index is fixed in advance, and whose files a host loads when a match opens them.
 
 mod delta;
-mod notifications;
 mod scan;
 mod status;
 mod store;
-mod watch;
 
-use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -17,9 +14,8 @@ use understudy_protocol::ids::ContentHash;
 
 pub use self::scan::HashProgress;
 pub(crate) use self::scan::TreeScanner;
-pub(crate) use self::status::{CheckDepth, MAX_STATUS_THREAD_COUNT, TreeScan};
+pub(crate) use self::status::{CheckDepth, MAX_STATUS_THREAD_COUNT, TreeScan, UnchangedSubtrees};
 pub(crate) use self::store::{ScanStore, prepare_directory};
-pub(crate) use self::watch::TreeWatch;
 use crate::{ContentCache, Progress};
 
 /// The index of a lazy tree. Its root is `/`.
@@ -49,28 +45,16 @@ impl LazyTree {
     }
 
     /// Puts the index in `cache`, from which other hosts get it.
-    pub fn store_index(&self, cache: &Arc<ContentCache>, progress: &Progress) -> io::Result<()> {
-        cache.insert_bytes(&self.reference, &self.index, progress)
+    pub fn store_index(
+        self: &Arc<Self>,
+        cache: &Arc<ContentCache>,
+        progress: &Progress,
+    ) -> io::Result<()> {
+        cache.insert_version(&self.reference, &self.index, self.clone(), progress)
     }
 
     pub(crate) fn get_index(&self) -> TreeIndex<'_> {
         TreeIndex(&self.index)
-    }
-
-    /// Returns the paths of all files with one of `hashes`. This host has built the index.
-    fn list_paths(&self, hashes: &HashSet<ContentHash>) -> Vec<Vec<u8>> {
-        let (index, mut paths) = (self.get_index(), Vec::new());
-        let mut directories = Vec::from_iter(index.find_entry(b"").map(|root| (Vec::new(), root)));
-        while let Some((directory_path, directory)) = directories.pop() {
-            for entry in index.iterate_children(&directory) {
-                let get_path = || [&directory_path, &b"/"[..], entry.name].concat();
-                match get_hash(&entry) {
-                    None => directories.push((get_path(), entry)),
-                    Some(hash) => paths.extend(hashes.contains(&hash).then(get_path)),
-                }
-            }
-        }
-        paths
     }
 
     /// Returns the files of this tree that `other` lacks at their paths, one for each hash.

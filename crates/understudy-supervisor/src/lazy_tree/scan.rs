@@ -1,5 +1,6 @@
 //! Builds the index of a lazy tree from the files of this host, without copying them.
 
+use std::collections::HashSet;
 use std::fs::Metadata;
 use std::io::{self, Read};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -20,11 +21,12 @@ use super::status::{
     MAX_STATUS_THREAD_COUNT, ScanDetails, UNCOMPARED_INODE, UNTRUSTED_INODE, read_mounts,
 };
 use super::store::StoreLock;
-use super::{LazyTree, ScanStore, TreeScan, run_in_pool};
+use super::{LazyTree, ScanStore, TreeScan, UnchangedSubtrees, run_in_pool};
 use crate::Progress;
-use crate::content_cache::FileStatus;
+use crate::content_cache::{FileStatus, protect_mapped_pages};
 use crate::host_paths::{
-    get_path_errno, mark_unreadable_directory, open_handle, open_regular_file, read_directory,
+    convert_path, get_path_errno, mark_unreadable_directory, open_handle, open_regular_file,
+    read_directory,
 };
 use crate::mounts::MountTable;
 use crate::visibility::{Access, CapturePlan, CaptureScope, Visibility, convert_metadata};
@@ -50,9 +52,18 @@ pub struct HashProgress {
     pub total_bytes: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// The node was read from the host, with this status.
+    Host(FileStatus),
+    /// It is a copy of an entry of the previous scan, and has the range of its children in that.
+    PreviousScan,
+}
+
 struct Node {
+    /// Only the name, for a descendant of a copy.
     path: PathBuf,
-    status: FileStatus,
+    origin: Origin,
     metadata: FileMetadata,
     /// A file has `Children` until its hash is known.
     body: EntryBody,
@@ -62,6 +73,33 @@ struct Node {
 }
 
 impl Node {
+    fn copy_entry(previous: &TreeScan, index: u32, entry: IndexEntry<'_>, path: PathBuf) -> Self {
+        Self {
+            path,
+            origin: Origin::PreviousScan,
+            metadata: entry.metadata,
+            body: entry.body,
+            children: Vec::new(),
+            private_paths: Vec::new(),
+            inode: previous.get_inode(index),
+        }
+    }
+
+    /// Returns the children, and takes those of a copy from `previous`.
+    fn take_children(&mut self, previous: Option<&TreeScan>) -> Vec<Self> {
+        let (Origin::PreviousScan, EntryBody::Children(range), Some(previous)) =
+            (self.origin, &self.body, previous)
+        else {
+            return std::mem::take(&mut self.children);
+        };
+        let copy_child = |index| {
+            let entry = previous.tree.get_index().get_entry(index)?;
+            let name = convert_path(entry.name).into();
+            Some(Self::copy_entry(previous, index, entry, name))
+        };
+        range.clone().map_while(copy_child).collect()
+    }
+
     fn get_name(&self) -> &[u8] {
         self.path.file_name().unwrap_or_default().as_bytes()
     }
@@ -86,6 +124,8 @@ pub(crate) struct TreeScanner<'a> {
     pub store: &'a ScanStore,
     /// An earlier scan, whose hashes take precedence over the stored ones.
     pub previous: Option<&'a TreeScan>,
+    /// The subtrees of `previous` whose files have just been compared. They are not read again.
+    pub unchanged: &'a UnchangedSubtrees,
     /// More entries give an error of kind `InvalidInput`.
     pub max_entry_count: usize,
     pub progress: &'a Progress,
@@ -106,14 +146,14 @@ impl TreeScanner<'_> {
         nodes.push(root??.ok_or_else(|| io::Error::other("the root directory is hidden"))?);
         let mut index = 0;
         while index < nodes.len() {
-            let (children, start) =
-                (std::mem::take(&mut nodes[index].children), nodes.len() as u32);
+            let (children, start) = (nodes[index].take_children(self.previous), nodes.len() as u32);
             if let EntryBody::Children(range) = &mut nodes[index].body {
                 *range = start..start + children.len() as u32;
             }
             nodes.extend(children);
             index += 1;
         }
+        self.check_entry_count(nodes.len().saturating_sub(self.plan.len()), "/".as_ref())?;
         let (lock, is_large) = self.reuse_hashes(&mut nodes, &mounts, report_progress);
         self.hash_files(&mut nodes, lock.as_ref(), report_progress)?;
 
@@ -122,7 +162,16 @@ impl TreeScanner<'_> {
             metadata: node.metadata.clone(),
             body: node.body.clone(),
         });
-        let private_paths = nodes.iter().flat_map(|node| &node.private_paths);
+        let is_copied_root =
+            |node: &&Node| node.origin == Origin::PreviousScan && node.path.has_root();
+        let copied_roots: HashSet<_> =
+            nodes.iter().filter(is_copied_root).map(|it| &*it.path).collect();
+        let copied_private_paths = (self.previous.iter().flat_map(|it| &it.details.private_paths))
+            .map(|path| convert_path(path))
+            .filter(|path| path.ancestors().any(|it| copied_roots.contains(it)));
+        let private_paths = (nodes.iter().flat_map(|node| &node.private_paths))
+            .map(PathBuf::as_path)
+            .chain(copied_private_paths);
         let scan = TreeScan {
             tree: Arc::new(LazyTree::from_index(encode_index(entries, &[]))),
             details: ScanDetails {
@@ -133,7 +182,10 @@ impl TreeScanner<'_> {
             },
         };
         // A scan with an untrusted entry is never current, so it would only save the hashing.
-        let saves_walk = nodes.len() as u64 * MIN_FILE_WORK_BYTES >= MIN_STORED_WORK_BYTES
+        let read_count = nodes.iter().filter(|node| node.origin != Origin::PreviousScan).count();
+        // The stored scan saves the walk of its unchanged subtrees too.
+        let saves_walk = read_count as u64 * MIN_FILE_WORK_BYTES >= MIN_STORED_WORK_BYTES
+            && read_count > nodes.len() / 2
             && !scan.details.inodes.contains(&UNTRUSTED_INODE);
         if is_large || saves_walk {
             self.store.save_scan(&scan);
@@ -150,6 +202,11 @@ impl TreeScanner<'_> {
         is_parent_whole: bool,
         entry_count: &AtomicUsize,
     ) -> io::Result<Option<Node>> {
+        if host_metadata.is_dir()
+            && let Some(node) = self.copy_unchanged_directory(&path)
+        {
+            return Ok(Some(node));
+        }
         let read_target = || Ok(path.read_link()?.into_os_string().into_vec());
         let Ok(mut metadata) = convert_metadata(host_metadata, access, read_target) else {
             return Ok(None);
@@ -161,7 +218,7 @@ impl TreeScanner<'_> {
         let mut node = Node {
             inode: if status.is_settled() { host_metadata.ino() } else { UNTRUSTED_INODE },
             path,
-            status,
+            origin: Origin::Host(status),
             metadata,
             body: EntryBody::Children(0..0),
             children: Vec::new(),
@@ -204,6 +261,24 @@ impl TreeScanner<'_> {
         Ok(Some(node))
     }
 
+    /// Returns the node of the directory at `path`, if that is the root of an unchanged subtree.
+    fn copy_unchanged_directory(&self, path: &Path) -> Option<Node> {
+        let previous = self.previous?;
+        let tree_index = previous.tree.get_index();
+        let index = tree_index.find_entry_index(path.as_os_str().as_bytes())?;
+        let entry = tree_index.get_entry(index).filter(|_| self.unchanged.contains_root(index))?;
+        Some(Node::copy_entry(previous, index, entry, path.into()))
+    }
+
+    fn check_entry_count(&self, entry_count: usize, directory: &Path) -> io::Result<()> {
+        if entry_count <= self.max_entry_count {
+            return Ok(());
+        }
+        let (limit, path) = (self.max_entry_count, directory.display());
+        let message = format!("the tree has more than {limit} entries, at {path}");
+        Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+    }
+
     /// Returns the entries of `directory` sorted by name: all if `is_whole`, and otherwise those of the plan.
     fn list_entries(
         &self,
@@ -214,11 +289,7 @@ impl TreeScanner<'_> {
         let mut entries = Vec::new();
         if is_whole {
             read_directory(&open_handle(directory)?, self.progress, |entry, metadata| {
-                if entry_count.fetch_add(1, Relaxed) >= self.max_entry_count {
-                    let (limit, path) = (self.max_entry_count, directory.display());
-                    let message = format!("the tree has more than {limit} entries, at {path}");
-                    return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-                }
+                self.check_entry_count(entry_count.fetch_add(1, Relaxed) + 1, directory)?;
                 entries.push((directory.join(entry.file_name()), metadata));
                 Ok(())
             })?;
@@ -286,6 +357,8 @@ impl TreeScanner<'_> {
     fn hash_file(&self, node: &mut Node, hashed_bytes: &AtomicU64) -> io::Result<()> {
         let read_file = || {
             let (file, mut hasher) = (open_regular_file(&node.path)?, blake3::Hasher::new());
+            // Otherwise a store to a page that is still dirty would leave the status as it is.
+            protect_mapped_pages(&file, node.metadata.size, self.progress);
             while hasher.count() < node.metadata.size {
                 let (offset, size) = (hasher.count(), node.metadata.size);
                 hasher.update_reader((&file).take(HASH_CHUNK_BYTES.min(size - offset)))?;
@@ -299,7 +372,7 @@ impl TreeScanner<'_> {
         };
         node.body = match read_file() {
             Ok((hasher, status)) => {
-                if status != node.status {
+                if Origin::Host(status) != node.origin {
                     node.inode = UNTRUSTED_INODE;
                 }
                 node.metadata.size = hasher.count();
@@ -322,7 +395,9 @@ fn copy_hashes(previous: Option<&TreeScan>, mounts: &MountTable, nodes: &mut [No
     let mut pending = Vec::from_iter(previous.map(|previous| (0, 0, previous)));
     while let Some((index, old_index, previous)) = pending.pop() {
         let (old_tree, node) = (previous.tree.get_index(), &mut nodes[index as usize]);
-        let Some(old_entry) = old_tree.get_entry(old_index) else { continue };
+        let old_entry =
+            old_tree.get_entry(old_index).filter(|_| node.origin != Origin::PreviousScan);
+        let Some(old_entry) = old_entry else { continue };
         if let (EntryBody::Content { .. }, true) = (&old_entry.body, node.needs_hash()) {
             let is_trusted = node.inode != UNTRUSTED_INODE
                 && node.inode == previous.get_inode(old_index)

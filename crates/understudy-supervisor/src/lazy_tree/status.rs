@@ -3,33 +3,26 @@
 //! A change of the names in a directory changes its times, so no directory is read. A change that this
 //! misses is found when the file is loaded.
 
-use std::fs::File;
+use std::collections::HashSet;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use rayon::prelude::*;
-use rustix::fs::{AtFlags, Stat};
-use rustix::path::Arg;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Stat};
 use serde::{Deserialize, Serialize};
 use understudy_protocol::files::index::IndexEntry;
 use understudy_protocol::files::{ContentReference, FileKind};
 
-use super::notifications::{NotificationGroup, is_reporting_mount};
 use super::{LazyTree, run_in_pool};
 use crate::Progress;
-use crate::host_paths::{compute_change_delay, convert_path, open_handle};
+use crate::host_paths::{compute_change_delay, convert_path};
 use crate::mounts::MountTable;
 use crate::visibility::{CapturePlan, is_in_plan};
 
 /// More threads would only contend in the kernel, and take cores from matches.
 pub(crate) const MAX_STATUS_THREAD_COUNT: usize = 8;
-
-/// Fewer directories are compared on the thread of the caller.
-const MIN_POOLED_DIRECTORY_COUNT: usize = 128;
 
 /// The inode number of an entry whose status proves nothing: it had just changed, or could not be read.
 pub(super) const UNTRUSTED_INODE: u64 = 0;
@@ -64,48 +57,17 @@ pub(crate) struct TreeScan {
     pub details: ScanDetails,
 }
 
-/// The index and the path of a directory of a scan.
-pub(super) type ScanDirectory = (u32, PathBuf);
+/// The largest subtrees of a scan in which a comparison has found no change, by the indexes of their roots.
+#[derive(Debug, Default)]
+pub(crate) struct UnchangedSubtrees(HashSet<u32>);
 
-/// Marks the inodes that a comparison visits.
-pub(super) struct Marker<'a> {
-    group: &'a NotificationGroup,
-    is_quota_exhausted: AtomicBool,
-    unmarked_directories: Mutex<Vec<ScanDirectory>>,
-}
-
-impl<'a> Marker<'a> {
-    pub fn new(group: &'a NotificationGroup) -> Self {
-        Self { group, is_quota_exhausted: false.into(), unmarked_directories: Mutex::default() }
+impl UnchangedSubtrees {
+    pub fn is_whole_tree(&self) -> bool {
+        self.contains_root(0)
     }
 
-    /// Returns the directories of which the inode or a file has no mark.
-    pub fn finish_marking(self) -> Arc<[ScanDirectory]> {
-        let directories = self.unmarked_directories.into_inner().expect("lock is not poisoned");
-        if self.is_quota_exhausted.into_inner() {
-            tracing::info!(
-                directory_count = directories.len(),
-                "the system files exceed fs.fanotify.max_user_marks, so each start compares the rest"
-            );
-        }
-        directories.into()
-    }
-
-    /// Returns whether the directory `handle` and all its `files` now have marks.
-    fn mark_entries(&self, handle: &File, files: &[(u32, IndexEntry<'_>)]) -> bool {
-        let mark_file = |(_, entry): &(u32, IndexEntry<'_>)| {
-            entry.name.into_with_c_str(|name| Ok(self.group.mark_file(handle, name)))?
-        };
-        let mark_all = || {
-            self.group.mark_directory(handle)?;
-            files.iter().try_for_each(mark_file)
-        };
-        let record_error = |error: &io::Error| {
-            self.is_quota_exhausted.fetch_or(error.raw_os_error() == Some(libc::ENOSPC), Relaxed);
-        };
-        !self.is_quota_exhausted.load(Relaxed)
-            && is_reporting_mount(handle)
-            && mark_all().inspect_err(record_error).is_ok()
+    pub(super) fn contains_root(&self, index: u32) -> bool {
+        self.0.contains(&index)
     }
 }
 
@@ -127,56 +89,22 @@ impl TreeScan {
         })
     }
 
-    /// Returns whether a new scan of the same paths and mounts would give the same tree, as far as `depth` shows that.
-    pub fn is_current(&self, depth: CheckDepth, thread_count: usize, progress: &Progress) -> bool {
-        self.compare_tree(depth, thread_count, None, progress)
-    }
-
-    /// Like [`Self::is_current`]. `marker` marks each inode before its status is read.
-    pub(super) fn compare_tree(
+    /// Returns the subtrees that a new scan of the same paths and mounts would repeat, as far as `depth` shows that.
+    pub fn compare_tree(
         &self,
         depth: CheckDepth,
         thread_count: usize,
-        marker: Option<&Marker<'_>>,
         progress: &Progress,
-    ) -> bool {
-        let is_root_current = || self.is_subtree_current(&(0, "/".into()), depth, marker, progress);
-        self.are_omissions_current() && run_in_pool(thread_count, is_root_current).unwrap_or(false)
-    }
-
-    /// Like [`Self::is_current`], if only `directories` and the files directly in them can have changed.
-    pub(super) fn are_directories_current(
-        &self,
-        directories: &[ScanDirectory],
-        depth: CheckDepth,
-        thread_count: usize,
-        progress: &Progress,
-    ) -> bool {
-        let is_current = |it| self.compare_directory(it, depth, None, progress).is_some();
-        self.are_omissions_current()
-            && match directories.len() {
-                ..MIN_POOLED_DIRECTORY_COUNT => directories.iter().all(is_current),
-                _ => run_in_pool(thread_count, || directories.par_iter().all(is_current))
-                    .unwrap_or(false),
-            }
-    }
-
-    /// Returns whether the file at `path` is unchanged, or is not in the tree.
-    pub(super) fn is_file_current(&self, path: &[u8], progress: &Progress) -> bool {
-        progress.record_advance();
-        let tree_index = self.tree.get_index();
-        let entry =
-            tree_index.find_entry_index(path).and_then(|it| Some((it, tree_index.get_entry(it)?)));
-        entry.is_none_or(|(index, entry)| {
-            entry.metadata.kind == FileKind::Directory
-                || rustix::fs::lstat(path).is_ok_and(|it| self.has_status(index, &entry, &it))
-        })
-    }
-
-    fn are_omissions_current(&self) -> bool {
-        self.details.private_paths.iter().all(|path| {
+    ) -> UnchangedSubtrees {
+        let is_private = |path: &Vec<u8>| {
             convert_path(path).symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IROTH == 0)
-        })
+        };
+        if !self.details.private_paths.iter().all(is_private) {
+            return UnchangedSubtrees::default();
+        }
+        let compare_root = || self.compare_subtree(0, CWD, b"/", depth, progress);
+        let roots = run_in_pool(thread_count, compare_root).unwrap_or_default();
+        UnchangedSubtrees(roots.into_iter().collect())
     }
 
     /// Returns the index of the entry at the path of `content`, if that has its hash.
@@ -214,62 +142,44 @@ impl TreeScan {
             && metadata.inode.change_delay_nanoseconds == compute_change_delay(changed, modified)
     }
 
-    /// Returns whether `directory` and all below it are unchanged.
-    fn is_subtree_current(
+    /// Compares the directory `name` of `parent` with entry `index`, and returns the roots of the largest
+    /// unchanged subtrees in it.
+    fn compare_subtree(
         &self,
-        directory: &ScanDirectory,
+        index: u32,
+        parent: BorrowedFd<'_>,
+        name: &[u8],
         depth: CheckDepth,
-        marker: Option<&Marker<'_>>,
         progress: &Progress,
-    ) -> bool {
-        self.compare_directory(directory, depth, marker, progress).is_some_and(|subdirectories| {
-            subdirectories.par_iter().all(|it| self.is_subtree_current(it, depth, marker, progress))
-        })
-    }
-
-    /// Returns the subdirectories of a directory, unless it or a file directly in it has changed.
-    fn compare_directory(
-        &self,
-        &(index, ref path): &ScanDirectory,
-        depth: CheckDepth,
-        marker: Option<&Marker<'_>>,
-        progress: &Progress,
-    ) -> Option<Vec<ScanDirectory>> {
-        let tree_index = self.tree.get_index();
-        let (directory, handle) = (tree_index.get_entry(index)?, open_handle(path).ok()?);
+    ) -> Vec<u32> {
+        let (tree_index, mut subdirectories) = (self.tree.get_index(), Vec::new());
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let handle = rustix::fs::openat(parent, name, flags, Mode::empty());
+        let (Some(directory), Ok(handle)) = (tree_index.get_entry(index), handle) else {
+            return Vec::new();
+        };
         // No time shows that a file of such a directory has been replaced.
         let is_uncompared = self.get_inode(index) == UNCOMPARED_INODE;
-        let (mut subdirectories, mut files) = (Vec::new(), Vec::new());
+        let mut is_unchanged = is_uncompared
+            || rustix::fs::fstat(&handle).is_ok_and(|it| self.has_status(index, &directory, &it));
         for (index, entry) in
             directory.get_child_range().zip(tree_index.iterate_children(&directory))
         {
-            let is_directory = entry.metadata.kind == FileKind::Directory;
-            if is_directory {
-                subdirectories.push((index, path.join(convert_path(entry.name))));
+            if entry.metadata.kind == FileKind::Directory {
+                subdirectories.push((index, entry.name));
+            } else if is_unchanged && (depth == CheckDepth::Files || is_uncompared) {
+                let status = rustix::fs::statat(&handle, entry.name, AtFlags::SYMLINK_NOFOLLOW);
+                is_unchanged = status.is_ok_and(|status| self.has_status(index, &entry, &status));
             }
-            let is_compared = match is_uncompared {
-                // Nor does a mark on a subdirectory report that this one has been replaced.
-                true => self.get_inode(index) != UNCOMPARED_INODE,
-                false => !is_directory && depth == CheckDepth::Files,
-            };
-            files.extend(is_compared.then_some((index, entry)));
-        }
-        // The other entries of an uncompared directory, such as `/etc`, change often.
-        let mut is_marked =
-            !is_uncompared && marker.is_some_and(|marker| marker.mark_entries(&handle, &files));
-        let directory_status = rustix::fs::fstat(&handle).ok()?;
-        for (index, entry) in &files {
-            let status = rustix::fs::statat(&handle, entry.name, AtFlags::SYMLINK_NOFOLLOW).ok()?;
-            self.has_status(*index, entry, &status).then_some(())?;
-            // A file can be the mount point of another file system.
-            is_marked &= status.st_dev == directory_status.st_dev;
         }
         progress.record_advance();
-        if let Some(marker) = marker.filter(|_| !is_marked) {
-            let directories = &marker.unmarked_directories;
-            directories.lock().expect("lock is not poisoned").push((index, path.clone()));
+        let compare_child = |&(index, name): &(u32, &[u8])| {
+            self.compare_subtree(index, handle.as_fd(), name, depth, progress)
+        };
+        let roots = subdirectories.par_iter().map(compare_child).collect::<Vec<_>>().concat();
+        match is_unchanged && roots.iter().eq(subdirectories.iter().map(|(index, _)| index)) {
+            true => vec![index],
+            false => roots,
         }
-        (is_uncompared || self.has_status(index, &directory, &directory_status))
-            .then_some(subdirectories)
     }
 }

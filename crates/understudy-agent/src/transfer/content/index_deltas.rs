@@ -50,7 +50,7 @@ impl ContentSource {
         start_file_operation(progress.clone(), move |progress| {
             let Some(tree) = base.apply_delta(&delta, &expected) else { return Ok(false) };
             cache.check_free_space(expected.size)?;
-            tree.store_index(&cache, progress).map(|()| true)
+            Arc::new(tree).store_index(&cache, progress).map(|()| true)
         })
         .await
     }

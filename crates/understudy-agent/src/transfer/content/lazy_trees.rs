@@ -167,7 +167,7 @@ pub(crate) async fn run_tree_completion(host: Arc<Host>) {
             if is_check_due && system_files.has_changed_directory(progress) {
                 system_files.refresh_tree(Duration::ZERO, progress, &mut |_| {})?;
             }
-            system_files.verify_tree(FILE_CHECK_INTERVAL, progress)
+            system_files.capture_tree(FILE_CHECK_INTERVAL, progress, &mut |_| {})
         });
         if let Err(error) = refresh.await {
             tracing::warn!("cannot check the system directories: {error:#}");
