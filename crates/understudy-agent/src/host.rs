@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use understudy_arbiter::Arbiter;
 use understudy_core::placement::SecondSpareLimit;
-use understudy_core::replica::{ReplayPermits, ReplicaContext};
+use understudy_core::replica::{HostPermits, ReplicaContext};
 use understudy_matchmaking::MatchStore;
 use understudy_network::link::LinkPool;
 use understudy_network::udp::get_shard_index;
@@ -58,7 +58,7 @@ pub(crate) struct Host {
     pub load: Arc<LoadTracker>,
     pub spares: SparePool,
     pub scheduler: TransferScheduler,
-    pub replay_permits: Mutex<ReplayPermits>,
+    pub permits: Mutex<HostPermits>,
     pub mailboxes: Arc<[Mailbox]>,
 }
 

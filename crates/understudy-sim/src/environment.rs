@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
-use understudy_core::replica::{Action, ArtifactKind, Environment, ReplicaEvent};
+use understudy_core::replica::{Action, ArtifactKind, Environment, PermitKind, ReplicaEvent};
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::{ContentReference, FileResult};
 use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId};
@@ -75,8 +75,14 @@ impl Environment for SlotEnvironment<'_> {
         self.agent.detector.has_paused_since(now, since)
     }
 
-    fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
-        self.agent.replay_permits.update_permit(now, replica, is_needed)
+    fn update_permit(
+        &mut self,
+        now: HostTime,
+        kind: PermitKind,
+        replica: ReplicaId,
+        is_needed: bool,
+    ) -> bool {
+        self.agent.permits.update_permit(now, kind, replica, is_needed)
     }
 
     fn is_draining(&self, agent: AgentId) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use understudy_core::detector::{Detector, POLL_INTERVAL, PeerHealth};
 use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement, Rank};
-use understudy_core::replica::ReplayPermits;
+use understudy_core::replica::HostPermits;
 use understudy_core::replica::ReplicaContext;
 use understudy_core::transfer::ProcessPool;
 use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
@@ -83,7 +83,7 @@ pub(crate) struct Agent {
     pub isolated_until: Time,
     pub cordoned_until: Time,
     pub detector: Detector,
-    pub replay_permits: ReplayPermits,
+    pub permits: HostPermits,
     pub placement: Placement,
     detector_timer: Timer,
     /// The latest time that the detector has been given.
@@ -207,7 +207,7 @@ impl World {
         let clock = Clock::new(&mut self.random, self.scenario.cluster.max_clock_rate_error);
         let now = clock.get_host_time(self.now);
         self.hosts[host].agent = Some(Box::new(Agent {
-            replay_permits: ReplayPermits::new(CORE_COUNT),
+            permits: HostPermits::new(CORE_COUNT),
             detector: Detector::new(now, record.clone(), self.scenario.cluster.failure_timeout),
             placement: Placement::new(now, Arc::new(record), identity.agent.0),
             identity,

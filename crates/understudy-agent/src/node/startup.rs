@@ -9,7 +9,7 @@ use anyhow::Context;
 use tokio::sync::mpsc;
 use understudy_arbiter::{Arbiter, ArbiterConfig};
 use understudy_core::placement::CpuMeter;
-use understudy_core::replica::ReplayPermits;
+use understudy_core::replica::HostPermits;
 use understudy_matchmaking::MatchStore;
 use understudy_network::link::{LinkListener, LinkPool, TlsIdentity};
 use understudy_network::udp::{bind_peer_sockets, bind_steered_sockets};
@@ -219,7 +219,7 @@ impl Node {
             spares: SparePool::default(),
             failure_timeout: limits.get_failure_timeout(),
             scheduler: TransferScheduler::default(),
-            replay_permits: ReplayPermits::new(understudy_operator::config::count_cores()).into(),
+            permits: HostPermits::new(understudy_operator::config::count_cores()).into(),
             mailboxes,
         });
         let (locate_requests, locate_queue) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);

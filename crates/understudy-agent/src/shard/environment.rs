@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
-use understudy_core::replica::{Action, ArtifactKind, Environment};
+use understudy_core::replica::{Action, ArtifactKind, Environment, PermitKind};
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::{AgentId, MatchId, ReplicaId};
@@ -133,8 +133,14 @@ impl Environment for ShardEnvironment<'_> {
         self.host.membership.has_paused_since(now, since)
     }
 
-    fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
-        self.host.replay_permits.lock().update_permit(now, replica, is_needed)
+    fn update_permit(
+        &mut self,
+        now: HostTime,
+        kind: PermitKind,
+        replica: ReplicaId,
+        is_needed: bool,
+    ) -> bool {
+        self.host.permits.lock().update_permit(now, kind, replica, is_needed)
     }
 
     fn measure_arbiter_silence(&self, descriptor: &MatchDescriptor) -> Duration {

@@ -19,6 +19,9 @@ pub trait Environment {
     fn is_overdue(&self, agent: AgentId) -> bool;
     /// Returns whether the match has players, and `Detector::has_lossy_link` is true.
     fn has_lossy_link(&self) -> bool;
+    /// Returns whether the local host has room for the takeover from a slow primary. The driver keeps the permit
+    /// until the claim has failed or the match has resumed.
+    fn acquire_hand_over_permit(&mut self) -> bool;
     /// Returns the condition of the local host and process.
     fn get_host_report(&self) -> HostReport;
     /// Returns the time since the arbiter last answered any request of this host with a quorum.

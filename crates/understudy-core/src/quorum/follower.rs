@@ -5,8 +5,8 @@ use std::time::Duration;
 use understudy_protocol::ids::{ReplicaId, Step};
 use understudy_protocol::records::Member;
 use understudy_protocol::replication::{
-    AnswerMode, Append, Body, ClaimPriority, ClockSample, Departure, EntryPosition, LeaseRequest,
-    LogProgress, Report, TakeoverCause,
+    AnswerMode, Append, Body, ClaimPriority, ClockSample, CpuPressure, Departure, EntryPosition,
+    HostReport, LeaseRequest, LogProgress, Report, TakeoverCause,
 };
 use understudy_protocol::time::HostTime;
 
@@ -89,6 +89,8 @@ pub(super) struct Follower {
     pub has_verdict: bool,
     /// A reason to claim without a poll, and when it was last given.
     takeover_request: Option<(TakeoverCause, HostTime)>,
+    /// The first and the latest of successive requests of a slow primary for which the host has had no permit.
+    refusal_times: Option<(HostTime, HostTime)>,
     next_poll_at: HostTime,
     next_notice_at: HostTime,
 }
@@ -121,6 +123,7 @@ impl Follower {
             is_catch_up_deferred: false,
             has_verdict: false,
             takeover_request: None,
+            refusal_times: None,
             next_poll_at: now,
             next_notice_at: now,
         }
@@ -517,6 +520,7 @@ impl Follower {
             return state.try_send_claim(now, environment, |state| state.create_end_claim(end));
         }
         self.takeover_request.take_if(|(_, requested_at)| now - *requested_at > KEEPALIVE_INTERVAL);
+        self.admit_hand_over(now, state, environment);
         // All members get the request for a stop, and the primary needs no takeover for it.
         let is_stop_due = state.end_requested_at.is_some_and(|requested_at| {
             let member_index = state.configuration.find_member_index(state.get_id()).unwrap_or(0);
@@ -539,6 +543,36 @@ impl Follower {
         if let Some(cause) = cause {
             state.try_send_claim(now, environment, |state| state.create_takeover_claim(cause));
         }
+    }
+
+    /// Drops the request of a slow primary unless the host has a permit. All slow primaries choose by the same
+    /// reports, so hundreds can ask one host before it has reported their load. They play on meanwhile.
+    fn admit_hand_over(
+        &mut self,
+        now: HostTime,
+        state: &ReplicaState,
+        environment: &mut impl Environment,
+    ) {
+        self.refusal_times.take_if(|(_, latest_at)| now - *latest_at > KEEPALIVE_INTERVAL);
+        if matches!(self.takeover_request, Some((TakeoverCause::PrimarySlow, _)))
+            && state.can_send_write(now)
+            && !environment.acquire_hand_over_permit()
+        {
+            let first_at = self.refusal_times.map_or(now, |(first_at, _)| first_at);
+            (self.takeover_request, self.refusal_times) = (None, Some((first_at, now)));
+        }
+    }
+
+    /// A host that keeps refusing counts as overloaded, so that the primary asks another follower.
+    fn create_host_report(&self, environment: &impl Environment) -> HostReport {
+        let mut report = environment.get_host_report();
+        if self
+            .refusal_times
+            .is_some_and(|(first_at, latest_at)| latest_at - first_at > KEEPALIVE_INTERVAL)
+        {
+            report.cpu_pressure = CpuPressure::Overloaded;
+        }
+        report
     }
 
     fn has_won_poll(
@@ -664,7 +698,7 @@ impl Follower {
             log: self.receiver.get_progress(state),
             missing_file_offset: state.log.find_missing_file().map(|it| it.position.offset),
             execution: state.create_execution_report(),
-            host: environment.get_host_report(),
+            host: self.create_host_report(environment),
         };
         state.send_body(
             environment,

@@ -14,6 +14,7 @@ use understudy_protocol::records::{
 use understudy_protocol::replication::{CpuPressure, Departure, Message, TakeoverCause};
 use understudy_protocol::time::{HostTime, WallTime};
 
+use super::permits::PermitKind;
 use super::signals::SignalCommand;
 use super::transfer_request::{TransferProgress, TransferRequest};
 use crate::detector::PeerHealth;
@@ -38,8 +39,14 @@ pub trait Environment: PacketSink {
     fn get_cpu_pressure(&self) -> CpuPressure;
     /// Returns the result of `Detector::has_paused_since`.
     fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool;
-    /// Calls `ReplayPermits::update_permit` on the permits of the host.
-    fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool;
+    /// Calls `HostPermits::update_permit` on the permits of the host.
+    fn update_permit(
+        &mut self,
+        now: HostTime,
+        kind: PermitKind,
+        replica: ReplicaId,
+        is_needed: bool,
+    ) -> bool;
     /// Returns whether the host is being emptied, so that its spares must move.
     fn is_draining(&self, agent: AgentId) -> bool;
     /// Returns whether `agent` is in `Placement::list_isolated_agents` with `arbiter_shard`, so that it

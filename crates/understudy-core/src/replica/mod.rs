@@ -26,6 +26,7 @@ mod messages;
 mod node_environment;
 mod outbound;
 mod outbound_metadata;
+mod permits;
 mod player_reports;
 mod replay;
 mod reports;
@@ -53,7 +54,6 @@ use understudy_protocol::token::ClusterKey;
 
 use self::advance_context::AdvanceContext;
 use self::arbitration::ArbiterAccess;
-pub use self::backlog::ReplayPermits;
 use self::ending::Ending;
 pub use self::environment::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Prerequisites, ReplicaEvent,
@@ -63,6 +63,7 @@ use self::execution::{Execution, ReplicatedMetadata};
 pub use self::file_lookup::URGENT_FILE_TIMEOUT;
 use self::holds::Holds;
 pub use self::messages::answer_for_missing_replica;
+pub use self::permits::{HAND_OVER_PERMIT_COUNT, HostPermits, PermitKind};
 use self::player_reports::PlayerReports;
 use self::replay::Replay;
 use self::reports::Reporter;
@@ -148,6 +149,7 @@ pub struct Replica {
     transfers: Transfers,
     reporter: Reporter,
     player_reports: PlayerReports,
+    has_hand_over_permit: bool,
 
     /// The end of the latest pause of the driver. Timeouts count from this time at the earliest.
     observing_since: HostTime,
@@ -214,6 +216,7 @@ impl Replica {
             advanced_at: now,
             next_deadline: None,
             next_trim_at: now,
+            has_hand_over_permit: false,
             is_status_stale: false,
             ending: Ending::default(),
             process_failure: None,

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::AgentId;
+use understudy_protocol::ids::{AgentId, ReplicaId};
 use understudy_protocol::records::{MatchDescriptor, Member};
 use understudy_protocol::replication::{ClockSample, CpuPressure, HostReport, Message};
 use understudy_protocol::time::HostTime;
 
-use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::Environment;
 use super::execution::BLOCKED_STEP_TIMEOUT;
+use super::permits::PermitKind;
 use super::transfer::{LearnerSearch, Transfers};
+use super::{Replica, Role};
 use crate::detector::PeerHealth;
 use crate::quorum::{self, ArbiterRequest, LearnerRequest, Node};
 use crate::transfer::estimate_copy_time;
@@ -29,6 +30,8 @@ struct NodeEnvironment<'a, E> {
     environment: &'a mut E,
     descriptor: &'a MatchDescriptor,
     transfers: &'a mut Transfers,
+    replica: ReplicaId,
+    has_hand_over_permit: bool,
     has_players: bool,
     has_record: bool,
     is_record_lost: bool,
@@ -49,6 +52,12 @@ impl<E: Environment> quorum::Environment for NodeEnvironment<'_, E> {
 
     fn has_lossy_link(&self) -> bool {
         self.has_players && self.environment.has_lossy_link()
+    }
+
+    fn acquire_hand_over_permit(&mut self) -> bool {
+        self.has_hand_over_permit = self.has_hand_over_permit
+            || self.environment.update_permit(self.now, PermitKind::HandOver, self.replica, true);
+        self.has_hand_over_permit
     }
 
     fn get_host_report(&self) -> HostReport {
@@ -102,11 +111,25 @@ impl Replica {
         self.update_activation(now);
     }
 
+    /// Returns the permit for a hand-over, once its claim has failed or the match has resumed.
+    fn release_hand_over_permit<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let is_needed = || match self.get_role() {
+            Role::Primary => self.reporter.has_unfinished_reports(),
+            _ => self.has_pending_claim(),
+        };
+        if self.has_hand_over_permit && !is_needed() {
+            let (kind, replica) = (PermitKind::HandOver, self.get_id());
+            self.has_hand_over_permit =
+                context.environment.update_permit(context.now, kind, replica, false);
+        }
+    }
+
     /// Lets the node send its messages. Its deadline includes that of `context`.
     pub(super) fn send_node_messages<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) {
+        self.release_hand_over_permit(context);
         let (now, deadline) = (context.now, context.next_deadline);
         context.next_deadline = self
             .call_node(context, |node, environment| node.send_messages(now, deadline, environment));
@@ -119,6 +142,8 @@ impl Replica {
     ) -> T {
         let mut environment = NodeEnvironment {
             now: context.now,
+            replica: self.get_id(),
+            has_hand_over_permit: self.has_hand_over_permit,
             has_players: self.get_player_count() > 0,
             has_record: self.get_record().is_some(),
             is_record_lost: self.is_record_lost(),
@@ -134,6 +159,7 @@ impl Replica {
             arbiter_request: None,
         };
         let result = call(&mut self.node, &mut environment);
+        self.has_hand_over_permit = environment.has_hand_over_permit;
         if let Some(request) = environment.arbiter_request {
             self.send_arbiter_request(context, request);
         }

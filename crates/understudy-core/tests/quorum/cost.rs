@@ -44,6 +44,10 @@ impl Environment for DirectEnvironment {
         false
     }
 
+    fn acquire_hand_over_permit(&mut self) -> bool {
+        true
+    }
+
     fn get_host_report(&self) -> HostReport {
         HostReport { is_arbiter_answering: true, ..HostReport::default() }
     }

@@ -84,6 +84,10 @@ impl Environment for HostEnvironment<'_> {
         false
     }
 
+    fn acquire_hand_over_permit(&mut self) -> bool {
+        true
+    }
+
     fn get_host_report(&self) -> HostReport {
         let now = self.cluster.now;
         HostReport {

@@ -8,9 +8,9 @@ use understudy_client::{ConnectOptions, Connection};
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{
-    Action, ArbiterReply, ArtifactKind, Completion, Environment, Replica, ReplicaContext,
-    ReplicaEvent, Role, SnapshotState, StartRequest, TransferKind, TransferProgress,
-    TransferRequest, answer_for_missing_replica,
+    Action, ArbiterReply, ArtifactKind, Completion, Environment, PermitKind, Replica,
+    ReplicaContext, ReplicaEvent, Role, SnapshotState, StartRequest, TransferKind,
+    TransferProgress, TransferRequest, answer_for_missing_replica,
 };
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::FileResult;
@@ -102,7 +102,7 @@ impl Environment for Effects {
         false
     }
 
-    fn update_replay_permit(&mut self, _: HostTime, _: ReplicaId, is_needed: bool) -> bool {
+    fn update_permit(&mut self, _: HostTime, _: PermitKind, _: ReplicaId, is_needed: bool) -> bool {
         is_needed
     }
 

@@ -1,11 +1,13 @@
 //! Shards that lack CPU, so that each call of a replica is late and its messages are old.
 
+use understudy_core::replica::HAND_OVER_PERMIT_COUNT;
 use understudy_protocol::replication::TakeoverCause;
 use understudy_sim::scenario::Target::{Host, Member};
 use understudy_sim::scenario::{
     Copies, Direction, Fault, Impairment, PlannedFault, Remote, ShardLoad, Target, Trigger,
 };
 use understudy_sim::time::{MILLISECOND, SECOND};
+use understudy_sim::{RecordKind, StoredRecord};
 
 use crate::plans::{SETTLED_TIME, plan_fault};
 use crate::variants::{assert_each, assert_freeze, run_choices};
@@ -85,4 +87,30 @@ fn few_matches_move_when_all_hosts_become_slow_at_once() {
     });
     let counts: Vec<_> = outcomes.iter().map(|outcome| outcome.takeover_count).collect();
     assert!(counts.iter().all(|count| *count <= MATCH_COUNT as u64 / 4), "{counts:?}");
+}
+
+/// All slow primaries choose the same host, before it can report their load.
+#[test]
+fn host_takes_over_from_few_slow_primaries_at_a_time() {
+    const MATCH_COUNT: usize = 60;
+    let slow_arbiter = plan_fault(0, Host(0), Fault::DelayArbiter(100 * MILLISECOND), 0);
+    let faults = [overload_shard(Host(0), 60), slow_arbiter].map(|fault| PlannedFault {
+        trigger: Trigger::At(3 * SECOND),
+        duration: 3 * SECOND,
+        ..fault
+    });
+    let outcomes = run_choices(&[Copies::Two], 2, &faults, |scenario| {
+        scenario.matches = vec![scenario.matches[0]; MATCH_COUNT];
+    });
+    for outcome in outcomes {
+        let is_takeover =
+            |it: &&StoredRecord| it.kind == RecordKind::Takeover && it.member_hosts[0] == 1;
+        let claims = Vec::from_iter(outcome.records.iter().filter(is_takeover));
+        let count_pending_claims = |time| {
+            claims.iter().filter(|it| (it.requested_at..it.stored_at).contains(&time)).count()
+        };
+        let max_count = claims.iter().map(|it| count_pending_claims(it.requested_at)).max();
+        assert_eq!(claims.len(), MATCH_COUNT / 2);
+        assert!(max_count <= Some(HAND_OVER_PERMIT_COUNT), "{max_count:?} claims at a time");
+    }
 }
