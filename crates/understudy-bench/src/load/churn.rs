@@ -35,8 +35,8 @@ pub async fn run_churn(
         sleep(MATCH_LIFETIME).await;
         let stop = async || starter.stop_match(&plan.name).await;
         log.run_operation(OperationKind::ChurnStop, stop).await?;
-        // A record that is left expires after the retention time.
-        starter.remove_record(&plan.name).await.ok()
+        let remove = async || starter.remove_record(&plan.name).await;
+        log.run_operation(OperationKind::ChurnRemoval, remove).await
     };
     let start_times = start_times.take_while(|&time| time + MATCH_LIFETIME + END_MARGIN < ended_at);
     stream::iter(start_times.enumerate())

@@ -70,6 +70,8 @@ pub enum OperationKind {
     ChurnStart,
     /// The stop of a short-lived match.
     ChurnStop,
+    /// Its removal.
+    ChurnRemoval,
 }
 
 /// One call of the operator API, with its retries.

@@ -88,6 +88,7 @@ impl fmt::Display for OperationReport {
                 OperationKind::Start => "start, with tokens",
                 OperationKind::ChurnStart => "churn: start",
                 OperationKind::ChurnStop => "churn: stop",
+                OperationKind::ChurnRemoval => "churn: removal",
             };
             summary.latency.write_row(formatter, label)?;
             summary.latency_after_failure.write_row(formatter, "  in the 5 s after a failure")?;

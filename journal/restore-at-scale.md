@@ -1,0 +1,30 @@
+# A restore at full size
+
+## Why the first listing took 45 s
+
+[The run on 400 hosts](full-fleet.md#the-promises) counted from the planned time of the restore. The metrics of etcd and the logs of the agents show, in seconds after it:
+
+| | Shards 1 to 3 | Shard 0 |
+|---|---|---|
+| etcd stopped | 0 | 8 to 14; its members were still copying and unpacking the snapshot |
+| The first agent detected the loss | 2.9 to 3.5 | 25.6 |
+| The first agent saw the recovery end | 36.6; each waits for its pointers in shard 0 | About 40 |
+| The first listing had returned | | 44.7; it takes 3.9 s |
+
+So **the recovery took 11 to 15 s from the return of shard 0, against its floor of 10.** The timeouts were an outage of that shard. Its snapshot was large because it had taken 1.7 million puts, which I infer were mostly the statuses and events of 140,000 changes of members.
+
+## The reads of a shard without a fault
+
+etcd counts the two comparisons of the guard as reads, so 5,200 reads are about 1,700 requests. A proxy counted the requests of each event on 12 real agents, and I multiplied them by the rates of the large run.
+
+| Source | Requests a second in an added shard |
+|---|---|
+| Probes | 650 |
+| Witnesses | 160 |
+| 11 starts, stops and removals a second, with 42 requests each | 460 |
+| 57 takeovers without a fault a second, with 7 requests each | 400 |
+
+That explains the total. The third row was mostly repeated reads: each run of the reconciler read the record twice, once through its pointer in shard 0, and did so again after the removal.
+A run now reads it once, none follows the read that confirms a removal, and a request that polls a match reads it from its shard.
+
+The leaders of those shards were about half idle, so I do not expect fewer reads to shorten the claims much.
