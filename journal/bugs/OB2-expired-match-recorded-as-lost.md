@@ -17,6 +17,10 @@ An agent also asks about each match that it reads as unverified or lost. It does
 
 **Cost.** One append without a sync for each deleted copy, and at most 4 MiB on each host. One request to each member's host for an old match that is lost or unverified.
 
-**What remains.** If none of those hosts answers with its disk, the match is recorded as lost. Its logs now exit with 1; see [BL4](BL4-stop-and-logs-of-a-lost-match.md).
+**Hosts that the backup does not name.** The match, or its results, can have moved since the backup, as in each drain. So all other hosts are asked too, just before the loss of an unverified match is recorded, or that of one whose members' hosts are all down or removed.
+That costs one request to each host for such a match, and none for the reads of it. `an_expired_match_is_not_lost_if_only_a_host_to_which_it_has_moved_since_the_backup_remains` shows it.
+
+**What remains.** If no host that had its results answers with its disk, the match is recorded as lost, and its logs exit with 1. The backup and every remaining disk are then the same as if the match had died with those hosts, so no rule can tell.
+Deleting such a match instead would hide real losses. `an_expired_match_is_not_lost_although_no_host_that_has_had_it_remains` is expected to fail.
 
 **Tests.** `a_match_that_has_expired_since_the_backup_is_not_lost_after_a_restart_of_all_agents`, `accept_records_does_not_record_the_loss_of_a_match_that_has_expired_since_the_backup`.

@@ -19,6 +19,16 @@ If that choice is wrong, [no player receives a second history](AL1-second-histor
 
 **Cost.** If etcd loses data while two hosts die or restart, each match whose primary cannot restore its record needs that option.
 
-**What remains.** A host that joined after all survivors had lost etcd is unknown to them, and is not counted.
+That value was removed again: `--if-uncertain continue` with the names of the `(connected)` matches does the same.
+
+**What remains.** A host that joined after all survivors had lost etcd is unknown to them, and is not counted. Take members on A and B. In one execution B dies together with etcd. In the other A and all other hosts are cut off,
+B goes on with a host N that has just joined, and then B, N and etcd die. Each survivor and the restored etcd have the same state in both, so a default that continues the first continues the second.
+
+| Rule that would close it | Why it is not built |
+|---|---|
+| A match is uncertain if any of its members has not reported | That is every match for which `accept-records` exists. The operator would always add `continue`, at the same risk |
+| A host takes members only once two earlier hosts have listed it | With one dead host, a survivor then knows N. It needs that evidence in placement, and an exception for a new fleet. This is the one to try |
+
+`a_member_that_was_replaced_by_one_on_an_unknown_host_does_not_continue` shows it, and is expected to fail.
 
 **Tests.** `beside_two_dead_hosts_a_match_continues_only_by_the_choice_of_an_operator`, `beside_one_dead_host_a_match_is_uncertain_if_another_host_has_restarted`.

@@ -1,12 +1,14 @@
 //! The handlers that migrate and remove a match.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::{Method, StatusCode};
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MigrateRequest, validate_name};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
@@ -22,6 +24,9 @@ use super::records::MatchView;
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::member_limit::has_free_host;
 use crate::node::CommandError;
+
+/// The longest wait of a removal for a host with the results. All of them may be down.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The index of the backup among the members of a record.
 const BACKUP_INDEX: usize = 1;
@@ -239,7 +244,7 @@ pub(super) async fn remove_match(
 pub(super) async fn remove_ended_match(state: Arc<ApiState>, mut view: MatchView) -> ApiResult<()> {
     while view.get_record().end.is_some() {
         if state.delete_match(&view.stored.record).await? {
-            tokio::spawn(async move { announce_removal(&state, &view).await });
+            announce_removal(&state, &view).await;
             return Ok(());
         }
         view = state.reread_match(&view).await?;
@@ -253,15 +258,24 @@ pub(super) async fn remove_ended_match(state: Arc<ApiState>, mut view: MatchView
     Err(RequestError::new(ErrorCode::Conflict, message))
 }
 
-/// Tells the hosts with the results of the removed match of `view` that they may free them early. One
-/// that misses this keeps them for the retention time.
-async fn announce_removal(state: &ApiState, view: &MatchView) {
-    let record = view.get_record();
-    let requests = list_holders(record).map(|name| async move {
-        let Some(host) = state.find_host(name).await? else { return Ok(()) };
-        let path = format_match_path(&record.descriptor.name, "")?;
-        let request = ApiRequest::new(Method::DELETE, path).set_query(&view.create_query());
-        state.forward_request(&host.record.value, request, LONG_PROBE_TIMEOUT).await.map(drop)
-    });
-    join_all(requests).await;
+/// Tells the hosts with the results of the removed match of `view`, which may then free them early. It returns once one
+/// knows, since that host repeats the removal if the arbiter loses it. One that misses this keeps the results for the
+/// retention time.
+async fn announce_removal(state: &Arc<ApiState>, view: &MatchView) {
+    let mut requests = FuturesUnordered::new();
+    for name in list_holders(view.get_record()) {
+        let (state, view, name) = (state.clone(), view.clone(), name.clone());
+        requests.push(tokio::spawn(async move {
+            // The arbiter may have failed since the delete.
+            let host = match view.hosts.0.get(&name).cloned().or(state.find_heard_host(&name)) {
+                Some(host) => host,
+                None => state.read_host(&name).await?,
+            };
+            let path = format_match_path(&view.get_record().descriptor.name, "")?;
+            let request = ApiRequest::new(Method::DELETE, path).set_query(&view.create_query());
+            state.forward_request(&host.record.value, request, LONG_PROBE_TIMEOUT).await.map(drop)
+        }));
+    }
+    let has_answer = requests.by_ref().any(|result| ready(matches!(result, Ok(Ok(())))));
+    _ = tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, has_answer).await;
 }

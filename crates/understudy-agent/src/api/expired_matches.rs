@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use understudy_operator::api::{ErrorCode, MatchQuery};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, Transport, decode_body, read_body};
-use understudy_protocol::records::{HostRecord, MatchDescriptor};
+use understudy_protocol::records::{HostRecord, MatchDescriptor, MatchRecord};
 
 use super::SharedState;
 use super::error::{ApiResult, RequestError};
@@ -34,9 +34,20 @@ pub(super) async fn read_expiry(
     })
 }
 
-/// Returns whether one of `hosts` has deleted its copy of the match of `descriptor` after the removal or the
-/// expiry of that match. `false` means that this is unknown.
+/// Returns whether one of `hosts` has deleted its copy of the match of `record` after the removal or the expiry of that
+/// match. `false` means that this is unknown. The hosts of the members usually know, so the others are asked last.
 pub async fn is_expiry_logged(
+    transport: &Transport,
+    hosts: Vec<&HostRecord>,
+    record: &MatchRecord,
+) -> bool {
+    let (member_hosts, other_hosts) = (hosts.into_iter())
+        .partition(|host| record.list_members().any(|it| it.host.name == host.identity.name));
+    query_expiry(transport, member_hosts, &record.descriptor).await
+        || query_expiry(transport, other_hosts, &record.descriptor).await
+}
+
+async fn query_expiry(
     transport: &Transport,
     hosts: Vec<&HostRecord>,
     descriptor: &MatchDescriptor,

@@ -107,8 +107,29 @@ impl ApiState {
 
     /// Returns the current state of the match of `view`.
     pub(super) async fn reread_match(&self, view: &MatchView) -> ApiResult<MatchView> {
-        let name = &view.get_record().descriptor.name;
-        self.read_match(name, view.create_query().id.as_deref()).await
+        let MatchDescriptor { id, name, arbiter_shard, .. } = &view.get_record().descriptor;
+        let (record, status) = tokio::try_join!(
+            self.arbiter.get_record_from_shard::<MatchRecord>(*arbiter_shard, name),
+            self.arbiter.get_record(name)
+        )?;
+        let record = record.filter(|it| it.value.descriptor.id == *id && !it.value.is_unverified);
+        self.resolve_match(name, *id, record.map(|it| StoredMatch::new(it, status))).await
+    }
+
+    /// Like [`Self::read_match`] for a caller that may have read the verified record of the match `id` from its shard.
+    pub(super) async fn resolve_match(
+        &self,
+        name: &str,
+        id: MatchId,
+        stored: Option<StoredMatch>,
+    ) -> ApiResult<MatchView> {
+        if let Some(stored) = stored
+            && let Some(view) = self.create_view(stored).await?
+            && view.get_record().descriptor.id == id
+        {
+            return Ok(view);
+        }
+        self.read_match(name, Some(&id.to_string())).await
     }
 
     /// Returns the match `name`. It fails while the recovery from a data loss may still change the answer.
@@ -132,12 +153,16 @@ impl ApiState {
             arbiter.require_complete_records(read_at)?;
         }
         let Some(record) = record else { return Ok(None) };
-        let stored = StoredMatch::new(record, status);
+        self.create_view(StoredMatch::new(record, status)).await
+    }
+
+    /// Adds the hosts to `stored`, and settles it. The result is `None` if that deletes the match.
+    async fn create_view(&self, stored: StoredMatch) -> ApiResult<Option<MatchView>> {
         let record = &stored.record.value;
         let hosts = self.read_match_hosts(record, stored.status.as_ref()).await?;
         if record.end.is_none() && derive_state(record, &hosts) == MatchState::Lost {
             // Its hosts may not have registered again yet.
-            arbiter.require_fleet_records()?;
+            self.arbiter.require_fleet_records()?;
         }
         let stored = self.settle_orphan(stored, &hosts).await?;
         Ok(stored.map(|stored| MatchView { stored, hosts }))
@@ -196,14 +221,24 @@ impl ApiState {
         read_wall_time() - record.descriptor.created_at >= self.expiry.get_retention(record, [])
     }
 
-    /// Returns whether the host of a member shows that the match of `record`, which has no end, has ended and
-    /// expired among the lost writes of the arbiter.
+    /// Returns whether one of `hosts` shows that the match of `record`, which has no end, has ended and expired among
+    /// the lost writes of the arbiter.
     async fn has_logged_expiry(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
-        let live_hosts = (record.list_members().filter_map(|it| hosts.0.get(&it.host.name)))
-            .filter(|entry| entry.condition == AgentCondition::Live);
+        let live_hosts = hosts.0.values().filter(|entry| entry.condition == AgentCondition::Live);
         let live_hosts = Vec::from_iter(live_hosts.map(|entry| &entry.record.value));
         self.is_old_enough_to_expire(record)
-            && is_expiry_logged(&self.transport, live_hosts, &record.descriptor).await
+            && is_expiry_logged(&self.transport, live_hosts, record).await
+    }
+
+    /// Deletes the match of `record` if [`Self::has_logged_expiry`] holds, and returns whether it does.
+    async fn remove_if_expired(&self, record: &MatchRecord, hosts: &HostTable) -> ApiResult<bool> {
+        let is_expired = self.has_logged_expiry(record, hosts).await;
+        if is_expired {
+            delete_status(&self.arbiter, record.descriptor.id, &record.descriptor.name).await?;
+            let retention = self.expiry.get_retention(record, []);
+            self.arbiter.repeat_removal(&record.descriptor, retention).await?;
+        }
+        Ok(is_expired)
     }
 
     fn judge_unverified_match(
@@ -242,10 +277,9 @@ impl ApiState {
             return Ok((!is_deleted).then_some(stored));
         }
         let MatchDescriptor { id, name, .. } = &record.descriptor;
-        if self.has_logged_expiry(record, hosts).await {
-            delete_status(&self.arbiter, *id, name).await?;
-            let retention = self.expiry.get_retention(record, []);
-            self.arbiter.repeat_removal(&record.descriptor, retention).await?;
+        let member_entries = record.list_members().filter_map(|it| hosts.0.get(&it.host.name));
+        let member_hosts: HostTable = member_entries.cloned().collect();
+        if self.remove_if_expired(record, &member_hosts).await? {
             return Ok(None);
         }
         match self.judge_unverified_match(&stored.record, hosts) {
@@ -267,6 +301,15 @@ impl ApiState {
         let checks = Vec::from_iter(replaced_hosts.map(|it| self.arbiter.is_agent_replaced(it)));
         if try_join_all(checks).await?.contains(&false) {
             return Ok(Some(stored));
+        }
+        // The match or its results may have moved among the lost writes. After a restart of all agents, nobody may know
+        // of that loss.
+        if self.is_old_enough_to_expire(record)
+            && (record.is_unverified
+                || member_hosts.0.values().all(|it| it.condition != AgentCondition::Live))
+            && self.remove_if_expired(record, &self.read_all_hosts().await?).await?
+        {
+            return Ok(None);
         }
         let current = self.record_loss(&stored.record, hosts).await?;
         let status = stored.status.filter(|status| {

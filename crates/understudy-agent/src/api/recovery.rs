@@ -308,7 +308,8 @@ async fn restore_copy(
     saved: &SavedRecord,
 ) -> ApiResult<bool> {
     if !saved.is_removed {
-        return state.restore_saved_record(copy, saved).await;
+        let stored = state.restore_saved_record(copy, saved).await?;
+        return Ok(stored.is_some_and(|stored| stored.value == saved.record));
     }
     // The tombstone also ends a former member that has missed the removal.
     let retention = state.expiry.get_retention(&saved.record, []);

@@ -153,14 +153,14 @@ impl ApiState {
     }
 
     /// Stores `saved`, which is the record in `copy`, if the arbiter has lost it, and marks the copy if its match
-    /// is known to be removed. Returns whether the arbiter has exactly this record.
+    /// is known to be removed. Returns the record that the arbiter has for this match, if it has read or written one.
     ///
     /// After a restart of all agents, nothing else shows such a loss.
     pub(super) async fn restore_saved_record(
         &self,
         copy: &Arc<MatchCopy>,
         SavedRecord { record, revision, is_removed, .. }: &SavedRecord,
-    ) -> ApiResult<bool> {
+    ) -> ApiResult<Option<Versioned<MatchRecord>>> {
         let (arbiter, descriptor) = (self.arbiter.create_advisory_client(), &record.descriptor);
         let shard_index = descriptor.arbiter_shard;
         let stored =
@@ -170,17 +170,17 @@ impl ApiState {
             if is_stored {
                 arbiter.repeat_removal(descriptor, self.expiry.get_retention(record, [])).await?;
             }
-            return Ok(false);
+            return Ok(None);
         }
         let is_removed = match (&stored, revision) {
             (Some(stored), _) if !record.supersedes_record(&stored.value) => {
                 if is_stored {
-                    return Ok(stored.value == *record);
+                    return Ok(Some(stored.clone()));
                 }
                 // Only a removal frees the name of an ended match.
                 record.end.is_some() && stored.value.descriptor.created_at > descriptor.created_at
             }
-            _ if !is_stored && self.may_have_expired(copy, record).await => return Ok(false),
+            _ if !is_stored && self.may_have_expired(copy, record).await => return Ok(None),
             (_, Some(revision)) => {
                 arbiter.evaluate_match_record(descriptor, *revision, stored.clone()).await?
                     == RecordEvidence::Removed
@@ -190,10 +190,10 @@ impl ApiState {
         if is_removed {
             self.expiry.record_removal(descriptor.id);
             self.load_saved_record(copy).await;
-            return Ok(false);
+            return Ok(None);
         }
         let shard_revision = arbiter.get_shard_revision(shard_index);
         let stored = arbiter.supersede_match_record(shard_revision, stored, record).await?;
-        Ok(stored.is_some_and(|stored| stored.value == *record))
+        Ok(stored.filter(|stored| stored.value.descriptor.id == descriptor.id))
     }
 }

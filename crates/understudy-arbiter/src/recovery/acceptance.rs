@@ -49,9 +49,6 @@ pub enum UncertainMatchPolicy {
     Keep,
     /// It continues, although it may go back.
     Continue,
-    /// It continues if a remaining member had the arbiter for as long as any host that has reported, and stays
-    /// unverified otherwise.
-    ContinueConnected,
     /// It is recorded as lost.
     Lose,
 }
@@ -130,7 +127,7 @@ impl Arbiter {
                 }
                 UncertainMatchPolicy::Continue => None,
                 _ => match (self.find_uncertainty(&stored, &running_members).await?, policy) {
-                    (None, _) | (Some(true), UncertainMatchPolicy::ContinueConnected) => None,
+                    (None, _) => None,
                     (Some(_), UncertainMatchPolicy::Lose) => Some(REPLACED_MEMBER_REASON),
                     (Some(was_connected), _) => return Ok(Acceptance::Uncertain { was_connected }),
                 },

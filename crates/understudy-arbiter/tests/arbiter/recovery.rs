@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use understudy_arbiter::{
     Acceptance, Arbiter, ArbiterConfig, ArbiterError, ListOptions, RecordEvidence, Recovery,
     UncertainMatchPolicy, Versioned,
@@ -284,15 +286,12 @@ async fn beside_two_dead_hosts_a_match_continues_only_by_the_choice_of_an_operat
         let stored = read_match(&connected, name).await.unwrap();
         retry_call(|| connected.accept_unverified_record(stored.clone(), policy)).await
     };
-    for (name, policy, was_connected) in [
-        ("stale", UncertainMatchPolicy::Keep, false),
-        ("stale", UncertainMatchPolicy::ContinueConnected, false),
-        ("current", UncertainMatchPolicy::Keep, true),
-    ] {
+    for (name, was_connected) in [("stale", false), ("current", true)] {
+        let policy = UncertainMatchPolicy::Keep;
         assert_eq!(accept_match(name, policy).await, Acceptance::Uncertain { was_connected });
     }
     assert_eq!(accept_match("stale", UncertainMatchPolicy::Lose).await, Acceptance::Over);
-    let acceptance = accept_match("current", UncertainMatchPolicy::ContinueConnected).await;
+    let acceptance = accept_match("current", UncertainMatchPolicy::Continue).await;
     assert!(matches!(acceptance, Acceptance::Continues(_)), "{acceptance:?}");
 }
 
@@ -363,10 +362,8 @@ async fn after_a_second_loss_a_match_is_uncertain_unless_its_record_was_verified
         let stored = read_match(&member, name).await.unwrap();
         retry_call(|| member.accept_unverified_record(stored.clone(), policy)).await
     };
-    for policy in [UncertainMatchPolicy::Keep, UncertainMatchPolicy::ContinueConnected] {
-        let acceptance = accept_match("stale", policy).await;
-        assert_eq!(acceptance, Acceptance::Uncertain { was_connected: false }, "{policy:?}");
-    }
+    let acceptance = accept_match("stale", UncertainMatchPolicy::Keep).await;
+    assert_eq!(acceptance, Acceptance::Uncertain { was_connected: false });
     for (name, policy) in
         [("current", UncertainMatchPolicy::Keep), ("stale", UncertainMatchPolicy::Continue)]
     {
@@ -429,4 +426,90 @@ async fn members_that_were_restored_as_separate_clusters_are_refused() {
         result.is_err_and(|error| error.to_string().contains("with the same member ID as"))
     };
     wait_until_async(is_refused, TIMEOUT).await;
+}
+
+/// Returns the URL of a relay to `url` that passes about `bytes_per_second` of responses on each connection.
+async fn start_slow_relay(url: &str, bytes_per_second: u32) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay_url = format!("http://{}", listener.local_addr().unwrap());
+    let address = url.trim_start_matches("http://").to_owned();
+    let relay_connection = move |client: TcpStream, server: TcpStream| async move {
+        let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+            (client.into_split(), server.into_split());
+        let relay_responses = async {
+            let mut buffer = [0; 4096];
+            while let length @ 1.. = responses.read(&mut buffer).await? {
+                tokio::time::sleep(Duration::from_secs(length as u64) / bytes_per_second).await;
+                to_client.write_all(&buffer[..length]).await?;
+            }
+            std::io::Result::Ok(())
+        };
+        tokio::select! {
+            _ = tokio::io::copy(&mut requests, &mut to_server) => {}
+            _ = relay_responses => {}
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(relay_connection(client, TcpStream::connect(&address).await.unwrap()));
+        }
+    });
+    relay_url
+}
+
+#[tokio::test]
+async fn the_scan_of_the_pointers_ends_on_a_link_that_is_too_slow_for_a_whole_page() {
+    // Their keys take over 3 s.
+    const MATCH_COUNT: u64 = 3500;
+    let (mut root, other) = tokio::join!(start_member(), start_member());
+    let agent = connect_agent(&root.get_config(), "a").await;
+    let endpoints = [start_slow_relay(&other.get_endpoints()[0], 100_000).await];
+    retry_call(|| agent.add_shard(&endpoints)).await;
+    retry_call(|| agent.adopt_shards()).await;
+    let records =
+        Vec::from_iter((1..=MATCH_COUNT).map(|id| create_match(&format!("{id:063}"), id, 1)));
+    for chunk in records.chunks(100) {
+        join_all(chunk.iter().map(|record| store_match(&agent, record))).await;
+    }
+    root.replace_data(None).await.unwrap();
+    detect_loss(&agent, 0).await;
+    retry_call(|| agent.restore_shard_identity(0)).await;
+    retry_call(|| agent.wait_for_restored_pointers(1)).await;
+    assert_eq!(retry_call(|| agent.count_records::<MatchRecord>()).await, MATCH_COUNT);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The member on `a` and the arbiter cannot tell this from the death of `b` together with the arbiter.
+    #[tokio::test]
+    #[should_panic(expected = "RE4: a replaced member continues")]
+    async fn a_member_that_was_replaced_by_one_on_an_unknown_host_does_not_continue() {
+        let (mut shards, survivor) = start_shards(1).await;
+        let Versioned { value: stale, revision } = store_match(&survivor, &create_record(1)).await;
+        // `a` is cut off. The host `new` joins, and `b` goes on with it until both die.
+        let mut later = create_record(2);
+        later.primary = stale.backup.clone();
+        (later.backup.host.name, later.backup.host.agent) = ("new".into(), AgentId(9));
+        let successor = connect_agent(&shards[0].get_config(), "b").await;
+        assert_eq!(swap_record(&successor, revision, &later).await.unwrap().value, later);
+        shards[0].replace_data(None).await.unwrap();
+
+        let recovery = detect_loss(&survivor, 0).await;
+        let (names, no_names) = (BTreeSet::from(["a", "b"].map(String::from)), BTreeSet::new());
+        retry_call(|| recovery.add_hosts(&names, &no_names)).await;
+        let liveness = HostLiveness { agent: stale.primary.host.agent, load: Default::default() };
+        retry_call(|| survivor.put_record("a", &liveness)).await;
+        restore_record(&survivor, revision, &MatchRecord { is_unverified: true, ..stale }).await;
+        retry_call(|| recovery.write_report("a")).await;
+        wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
+        let (offer, policy) =
+            (read_match(&survivor, "duel").await.unwrap(), UncertainMatchPolicy::Keep);
+        let acceptance =
+            retry_call(|| survivor.accept_unverified_record(offer.clone(), policy)).await;
+        assert!(
+            !matches!(acceptance, Acceptance::Continues(_)),
+            "RE4: a replaced member continues"
+        );
+    }
 }

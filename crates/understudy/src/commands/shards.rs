@@ -64,8 +64,6 @@ pub enum UncertainAction {
     Keep,
     /// Continue it, although it may go back; a player that has seen more is disconnected
     Continue,
-    /// Continue it if a remaining member had the arbiter for as long as any surviving host, and otherwise keep it
-    ContinueConnected,
     /// Record it as lost
     Lose,
 }
@@ -126,7 +124,6 @@ pub async fn run_command(command: ShardCommand) -> Result<()> {
             let policy = match if_uncertain {
                 UncertainAction::Keep => UncertainMatchPolicy::Keep,
                 UncertainAction::Continue => UncertainMatchPolicy::Continue,
-                UncertainAction::ContinueConnected => UncertainMatchPolicy::ContinueConnected,
                 UncertainAction::Lose => UncertainMatchPolicy::Lose,
             };
             let transport = arbiter.create_transport().inspect_err(|error| {
@@ -161,7 +158,7 @@ async fn complete_recoveries(arbiter: &Arbiter) -> Result<Instant> {
     }
 }
 
-/// Deletes those of `records` whose expiry the host of a member has logged, and returns their names.
+/// Deletes those of `records` whose expiry a host has logged, and returns their names.
 async fn remove_expired_matches(
     arbiter: &Arbiter,
     transport: &Transport,
@@ -176,10 +173,15 @@ async fn remove_expired_matches(
         hosts.records.into_iter().filter(|it| live_names.contains(&it.0)),
     );
     let remove_match =
-        async |(name, Versioned { value, .. }): &(String, Versioned<MatchRecord>)| {
-            let hosts = value.list_members().filter_map(|member| live_hosts.get(&member.host.name));
-            let hosts = hosts.map(|host| &host.value).collect();
-            if !is_expiry_logged(transport, hosts, &value.descriptor).await {
+        async |(name, Versioned { value, revision }): &(String, Versioned<MatchRecord>)| {
+            // A match that no host has offered may have moved, or its results may have.
+            let is_relevant = |name: &String| {
+                arbiter.predates_data_loss(*revision)
+                    || value.list_members().any(|member| member.host.name == *name)
+            };
+            let hosts = live_hosts.iter().filter(|(name, _)| is_relevant(name));
+            let hosts = hosts.map(|(_, host)| &host.value).collect();
+            if !is_expiry_logged(transport, hosts, value).await {
                 return Ok(None);
             }
             arbiter.repeat_removal(&value.descriptor, Duration::ZERO).await?;
@@ -239,7 +241,7 @@ async fn accept_records(
         uncertain_count == 0,
         "hosts that are dead or have restarted may have replaced the remaining members of {uncertain_count} of \
          these matches; repeat the command with `--if-uncertain lose`, or, if a match may go back, with \
-         `--if-uncertain continue-connected` or `--if-uncertain continue`"
+         `--if-uncertain continue` and the names of those to continue"
     );
     Ok(())
 }

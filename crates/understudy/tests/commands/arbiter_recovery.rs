@@ -1,13 +1,14 @@
 //! What a recovery of etcd concludes about hosts that are absent, and about matches that none has reported.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
 use understudy_local_etcd::LocalEtcd;
 use understudy_testing::wait_until;
 
-use crate::api::load_admin_config;
+use crate::api::{create_curl_command, load_admin_config};
 use crate::arbiter_data_loss::{
     AGENT_CONFIG, Player, start_etcd, start_hosts, start_match, wait_for_listing,
 };
@@ -133,8 +134,9 @@ async fn a_relay_restores_its_route_before_another_match_can_get_the_port() {
     player.increment_count();
 }
 
-/// Returns a backup in which a match runs, and three hosts that have since deleted its results.
-async fn start_with_expired_match() -> (LocalEtcd, TestCluster, TempDir) {
+/// Returns a backup in which a match runs on host-1 and host-2, and three hosts that have since deleted its results.
+/// The match has ended on host-1 and `final_host`.
+async fn start_with_expired_match(final_host: &str) -> (LocalEtcd, TestCluster, TempDir) {
     let mut etcd = start_etcd().await;
     let url = etcd.get_endpoints().remove(0);
     let cluster = TestCluster::start_cluster(&format!(
@@ -142,10 +144,17 @@ async fn start_with_expired_match() -> (LocalEtcd, TestCluster, TempDir) {
     ));
     cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-2");
     let backup = back_up_data(&mut etcd).await;
+    if final_host != "host-2" {
+        let arguments = format!("match migrate one --from host-2 --to {final_host}");
+        wait_until(
+            || cluster.create_command(&arguments).output().unwrap().status.success(),
+            TIMEOUT,
+        );
+    }
     // The match can expire before the command has read its end.
     let has_expired = || {
         cluster.create_command("match stop one").output().unwrap();
-        ["host-1", "host-2"].iter().all(|host| {
+        ["host-1", final_host].iter().all(|host| {
             let path = cluster.get_path(format!("cluster/hosts/{host}/state/expired-matches"));
             path.metadata().is_ok_and(|metadata| metadata.len() > 0)
         })
@@ -168,7 +177,7 @@ fn assert_no_loss(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_match_that_has_expired_since_the_backup_is_not_lost_after_a_restart_of_all_agents() {
-    let (mut etcd, cluster, backup) = start_with_expired_match().await;
+    let (mut etcd, cluster, backup) = start_with_expired_match("host-2").await;
     kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
     etcd.replace_data(Some(backup.path())).await.unwrap();
     // The other host of the match stays down.
@@ -179,11 +188,73 @@ async fn a_match_that_has_expired_since_the_backup_is_not_lost_after_a_restart_o
 
 #[tokio::test(flavor = "multi_thread")]
 async fn accept_records_does_not_record_the_loss_of_a_match_that_has_expired_since_the_backup() {
-    let (mut etcd, cluster, backup) = start_with_expired_match().await;
+    let (mut etcd, cluster, backup) = start_with_expired_match("host-2").await;
     select_first_agent(&cluster);
     kill_hosts(&cluster, &["host-2", "host-3"]);
     etcd.replace_data(Some(backup.path())).await.unwrap();
     wait_for_refusal(&cluster, "host-2, host-3");
     cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
     assert_no_loss(&cluster);
+}
+
+/// Restores a backup in which a match runs on two hosts that are dead, and accepts the records through host-3.
+async fn accept_expired_match_of_dead_hosts(final_host: &str) -> (LocalEtcd, TestCluster) {
+    let (mut etcd, cluster, backup) = start_with_expired_match(final_host).await;
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.drain(..2);
+    config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    wait_for_refusal(&cluster, "host-1, host-2");
+    cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
+    (etcd, cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_match_is_not_lost_if_only_a_host_to_which_it_has_moved_since_the_backup_remains()
+ {
+    let (_etcd, cluster) = accept_expired_match_of_dead_hosts("host-3").await;
+    let matches = cluster.list_items("match list");
+    assert!(matches.is_empty(), "{matches:?}");
+    assert_no_loss(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_confirmed_removal_outlasts_an_immediate_rollback_and_the_agent_that_has_made_it() {
+    let (mut etcd, cluster) = start_hosts(3).await;
+    select_first_agent(&cluster);
+    cluster.start_match("one", "--copies 2 --primary-host host-2 --backup-host host-3");
+    cluster.start_match("two", "--copies 2 --primary-host host-2 --backup-host host-3");
+    let backup = back_up_data(&mut etcd).await;
+    cluster.run_command("match stop two");
+    let token = load_admin_config(&cluster).token;
+    let mut removal = create_curl_command(&cluster, "DELETE /v1/matches/two", &token);
+    // The holders answer late, as on a busy host.
+    let signal_holders = |signal| ["host-2", "host-3"].map(|it| cluster.signal_host(it, signal));
+    signal_holders(Signal::STOP);
+    let mut removal = removal.spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    if removal.try_wait().unwrap().is_none() {
+        signal_holders(Signal::CONT);
+    }
+    assert!(removal.wait().unwrap().success());
+    kill_hosts(&cluster, &["host-1"]);
+    etcd.kill_member(0).unwrap();
+    signal_holders(Signal::CONT);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let _agent = ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-1/agent.toml");
+    wait_for_listing(&cluster, &[["one", "protected"]]);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Nothing that remains differs from a match that has died with both hosts.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "OB2: the expired match is recorded as lost")]
+    async fn an_expired_match_is_not_lost_although_no_host_that_has_had_it_remains() {
+        let (_etcd, cluster) = accept_expired_match_of_dead_hosts("host-2").await;
+        let matches = cluster.list_items("match list");
+        assert!(matches.is_empty(), "OB2: the expired match is recorded as lost: {matches:?}");
+    }
 }

@@ -19,6 +19,7 @@ use super::reconciliation::Reconciliation;
 use super::scrub::run_scrubs;
 use crate::api::ApiState;
 use crate::api::error::ApiResult;
+use crate::api::records::StoredMatch;
 
 /// The interval between two searches for work.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -159,16 +160,28 @@ impl ApiState {
         // Without its name, the match is left to the other holders, until an order of theirs supplies it.
         let Some(name) = results.find_name(copy).await? else { return Ok(Outcome::Idle) };
         let saved = self.load_saved_record(copy).await;
-        if let Some(saved) = &saved {
-            self.restore_saved_record(copy, saved).await?;
+        let stored = match &saved {
+            Some(saved) => self.restore_saved_record(copy, saved).await?,
+            None => None,
+        };
+        // The status names the spares, which matter only while the lengths of the streams are open.
+        let stored = stored
+            .filter(|it| it.value.end.as_ref().is_some_and(|end| end.artifact_lengths.is_some()))
+            .map(|record| StoredMatch::new(record, None));
+        let discard_results = || {
+            results.exports.discard_exports(match_id);
+            copy.discard_buffers();
+        };
+        if saved.as_ref().is_some_and(|saved| saved.is_removed) {
+            discard_results();
+            return Ok(Outcome::Idle);
         }
-        let mut view = match self.read_match(&name, Some(&match_id.to_string())).await {
+        let mut view = match self.resolve_match(&name, match_id, stored).await {
             Err(error) if error.has_code(ErrorCode::NotFound) => {
                 if self.expiry.is_removed(match_id)
                     || self.arbiter.is_removal_proven(match_id).await?
                 {
-                    results.exports.discard_exports(match_id);
-                    copy.discard_buffers();
+                    discard_results();
                 }
                 return Ok(Outcome::Idle);
             }
