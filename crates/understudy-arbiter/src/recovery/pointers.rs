@@ -23,7 +23,24 @@ const PAGE_ROOT_ENTRY_COUNT: u32 = 8192;
 
 /// The bound on the pointers that one page reads singly and restores, concurrently and in about eight batches.
 const PAGE_REPAIR_COUNT: usize = 500;
-const SHORT_PAGE_KEY_COUNT: u32 = PAGE_REPAIR_COUNT as u32;
+
+/// The keys of the first page, which needs no range of shard 0.
+const MIN_PAGE_KEY_COUNT: u32 = PAGE_REPAIR_COUNT as u32;
+
+/// A page whose ranges have taken less is followed by one of twice the size.
+const FAST_RANGE_DURATION: Duration = Duration::from_millis(250);
+
+/// The keys of the next page. It starts small, since a range that has timed out still occupies a slow link.
+struct PageSize {
+    key_count: u32,
+    max_key_count: u32,
+}
+
+impl Default for PageSize {
+    fn default() -> Self {
+        Self { key_count: MIN_PAGE_KEY_COUNT, max_key_count: PAGE_KEY_COUNT }
+    }
+}
 
 /// A scan whose position has not changed for this long has failed.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,7 +67,7 @@ impl Arbiter {
     pub async fn wait_for_restored_pointers(&self, shard_index: u8) -> Result<(), ArbiterError> {
         let (name, token) = (shard_index.to_string(), fastrand::u64(1..));
         let (mut awaited_revision, mut deadline) = (Revision(0), Instant::now());
-        let (mut key_count, mut finished_page) = (PAGE_KEY_COUNT, None);
+        let (mut page_size, mut finished_page) = (PageSize::default(), None);
         loop {
             let Versioned { value: mut scan, revision } = self.read_scan(shard_index).await?;
             let Some(start) = scan.next_key.clone() else { return Ok(()) };
@@ -64,7 +81,7 @@ impl Arbiter {
                 scan.next_key = next_key;
             } else if scan.token == token {
                 scan.next_key =
-                    self.restore_pointer_page(shard_index, start, &mut key_count).await?;
+                    self.restore_pointer_page(shard_index, start, &mut page_size).await?;
                 finished_page = Some((position, scan.next_key.clone()));
             } else if scan.token != 0 && Instant::now() < deadline {
                 sleep(SCAN_POLL_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
@@ -107,40 +124,28 @@ impl Arbiter {
         self.shards.update_stores(Call::new(Queue::Advisory), |_| true).await?;
         let scan_shard = async |shard_index| {
             let mut next_key = Some(MatchRecord::KEY_PREFIX.to_owned());
-            let mut key_count = PAGE_KEY_COUNT;
+            let mut page_size = PageSize::default();
             while let Some(start) = next_key {
-                next_key = self.restore_pointer_page(shard_index, start, &mut key_count).await?;
+                next_key = self.restore_pointer_page(shard_index, start, &mut page_size).await?;
             }
             Ok(())
         };
         join_all((1..self.count_shards()).map(scan_shard)).await.into_iter().collect()
     }
 
-    /// Returns the first key of the next page, if there is one. The page has up to `key_count` keys. If one of its ranges
-    /// is too large for one call, that is lowered to a number that needs no range of shard 0.
+    /// Returns the first key of the next page, if there is one, and adapts `size` for it.
     async fn restore_pointer_page(
         &self,
         shard_index: u8,
         start: String,
-        key_count: &mut u32,
+        size: &mut PageSize,
     ) -> Result<Option<String>, ArbiterError> {
         let store = self.shards.get_store(Call::new(Queue::Background), shard_index).await?;
         tokio::join!(store.yield_to_claims(), self.shards.root.yield_to_claims());
-        let scan_keys = |limit| {
-            let selection = Selection::Keys { limit };
-            store.scan_keys(Scan::create_for_prefix(
-                MatchRecord::KEY_PREFIX,
-                start.clone(),
-                selection,
-            ))
-        };
-        let page = match scan_keys(*key_count).await {
-            Err(_) if *key_count > SHORT_PAGE_KEY_COUNT => {
-                *key_count = SHORT_PAGE_KEY_COUNT;
-                scan_keys(*key_count).await?
-            }
-            result => result?,
-        };
+        let (selection, started_at) = (Selection::Keys { limit: size.key_count }, Instant::now());
+        let page = store
+            .scan_keys(Scan::create_for_prefix(MatchRecord::KEY_PREFIX, start, selection))
+            .await?;
         let Some((first, last)) = page.entries.first().zip(page.entries.last()) else {
             return Ok(None);
         };
@@ -148,14 +153,17 @@ impl Arbiter {
             Selection::Entries { limit: PAGE_ROOT_ENTRY_COUNT, changed_since: Revision(0) };
         let end = format!("{}\0", last.key);
         let scan = Scan { start: first.key.clone(), end: end.clone(), selection };
-        // The range only saves the reads of single pointers. It also has the whole records of shard 0.
+        // The range only saves the reads of single pointers. It also has the whole records of shard 0, and so can
+        // be too large for one call.
         let root_page = match page.entries.len() > PAGE_REPAIR_COUNT {
             true => self.shards.root.scan_keys(scan).await.unwrap_or_else(|_| {
-                *key_count = SHORT_PAGE_KEY_COUNT;
+                size.max_key_count = MIN_PAGE_KEY_COUNT;
                 ScanResult::default()
             }),
             false => ScanResult::default(),
         };
+        let factor = if started_at.elapsed() < FAST_RANGE_DURATION { 2 } else { 1 };
+        size.key_count = size.max_key_count.min(factor * size.key_count);
         let (keys, next_key) = find_missing_pointers(shard_index, &page.entries, &root_page);
         let names = keys.iter().map(|key| &key[MatchRecord::KEY_PREFIX.len()..]);
         try_join_all(Vec::from_iter(names.map(|name| self.restore_pointer(shard_index, name))))
