@@ -18,7 +18,15 @@ A primary also counted the member from which it withheld the log as a missing qu
 | Only no claim during the own step | Each member claims as soon as its step ends, which is always before that of the other. The series never ends |
 | Count a step that has just ended as the evidence | It saves 300 ms, but takes a second takeover, and weakens the evidence on which P6 rests |
 
-**Cost.** If the successor spins, the match resumes after two and a half steps and 0.6 s.
+**Cost.** If the successor spins, or its step is much longer, the match resumes after up to two and a half steps and 0.6 s.
+
+| On real agents, with two members | Before | After |
+|---|---|---|
+| Ticks of 0.6 s, and the loser spins (CL1) | All 14 still frozen after 6 or 17 s, with a takeover every 300 ms | 75 of 77 play within 4.4 s. One [lost its working process](hung-rival-skips-its-probe-step.md), and one stayed frozen for 17 s |
+| Ticks of 1.2 s, the first partition of a match. One member's step then takes over 4 s | 2.2 to 2.4 s | 4.3 to 6.0 s |
+| The later partitions | 0.4 to 2.3 s | 0.1 to 2.0 s |
+
+The second row is slower. Before, the takeovers went on until a step happened to end while its member was the primary, which was early here and took 6.9 s in the first report.
 
 **What remains.** A step that ends while the claim of the other member is on its way discards that member's process, and it hands the match back about 10 ms later.
 

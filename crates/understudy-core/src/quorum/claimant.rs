@@ -255,11 +255,15 @@ impl Claimant {
             return false;
         }
         // A log with other records could discard the local process, and its source has no working one to replace that.
+        // An idle process has not shown that it works, so the only other one does not count.
+        let is_pair = state.configuration.members.len() == 2;
         let is_harmful = |member: &SealedMember| {
             state.process.as_ref().is_some_and(|process| {
                 member.reply.log_end.epoch > log_end.epoch
                     || (member.reply.log_end > log_end && process.is_ahead_of_log())
-            }) && (member.reply.execution.process.is_none() || member.reply.is_process_stalled)
+            }) && (is_pair
+                || member.reply.execution.process.is_none()
+                || member.reply.is_process_stalled)
         };
         let has_failed = |member: &SealedMember| {
             self.failed_sources.contains(&member.replica) || is_harmful(member)

@@ -243,6 +243,9 @@ impl Process {
     pub fn create_report(&self) -> ProcessReport {
         ProcessReport {
             step: self.get_executed_step(),
+            running_step_count: (self.submitted_step.0 - self.get_executed_step().0)
+                .try_into()
+                .unwrap_or(u32::MAX),
             digest: self.get_latest_digest(),
             program_state: self.history.program_state,
             preempted_step: self.preempted_step,

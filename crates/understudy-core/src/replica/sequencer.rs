@@ -350,11 +350,11 @@ impl Replica {
     fn is_paused(&self, now: HostTime) -> bool {
         let oldest_held_step =
             self.execution.find_oldest_held_step().filter(|_| !self.is_loading());
-        self.execution.get_held_byte_count() >= MAX_HELD_BYTES
+        let is_holding = self.execution.get_held_byte_count() >= MAX_HELD_BYTES
+            || oldest_held_step.is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME);
+        (is_holding && !self.node.needs_probe_step())
             || self.transfers.is_suspending_process()
             || (self.execution.is_idle() && !self.node.can_append_record())
-            || (oldest_held_step.is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
-                && !self.node.needs_probe_step())
     }
 
     fn find_trigger<E: Environment>(

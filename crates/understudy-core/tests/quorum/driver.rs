@@ -252,10 +252,11 @@ impl Cluster {
             replica.node.request_first_follower();
         }
         let held_count = step - replica.node.get_released_step().get_step().0;
-        if !replica.node.can_append_record() || held_count > MAX_HELD_STEP_COUNT {
+        let is_probe = replica.node.needs_probe_step();
+        if !replica.node.can_append_record() || (held_count > MAX_HELD_STEP_COUNT && !is_probe) {
             return u64::MAX;
         }
-        let operation = if self.now >= replica.next_tick_time {
+        let operation = if self.now >= replica.next_tick_time || is_probe {
             replica.next_tick_time = self.now + TICK_INTERVAL;
             let tick =
                 if self.random.u32(..60) == 0 { Operation::FullTick } else { Operation::Tick };

@@ -350,6 +350,8 @@ impl Attestations {
 pub struct ProcessReport {
     /// The latest step that has run.
     pub step: Step,
+    /// The number of further records that the process has been given.
+    pub running_step_count: u32,
     /// The running output digest after `step`.
     pub digest: OutputDigest,
     /// The state of the program after `step`.

@@ -27,6 +27,7 @@ mod races;
 mod racks;
 mod regressions;
 mod reports;
+mod rival_search;
 mod rivals;
 mod scenarios;
 mod spares;

@@ -119,3 +119,36 @@ fn rival_that_spins_in_a_long_step_loses_the_match_to_the_other() {
         }
     }
 }
+
+/// The former primary has been given a record that its successor lacks, and has not finished that step.
+#[test]
+fn successor_that_spins_does_not_discard_a_process_in_its_first_further_step() {
+    for heal_delay in [500, 800] {
+        for spin_delay in (0..heal_delay).step_by(100) {
+            let faults = [
+                plan_fault(PARTITION_TIME, Primary, PAIR_PARTITION, heal_delay),
+                plan_fault(PARTITION_TIME + spin_delay, Host(1), Fault::SpinProcess, 30_000),
+                plan_fault(PARTITION_TIME + 5_000, Host(1), Fault::KillProcess, 0),
+            ];
+            let outcomes = run_choices(&[Copies::Two], 2, &faults, |scenario| {
+                scenario.matches[0].step_duration = 700 * MILLISECOND;
+            });
+            assert_each(&outcomes, |it| !it.is_lost);
+        }
+    }
+}
+
+/// The former primary is ahead of the log, so it cannot overtake its successor.
+#[test]
+fn successor_that_starves_in_an_adopted_step_hands_the_match_back() {
+    for starvation_delay in (10..60).step_by(10) {
+        let faults = [
+            plan_fault(PARTITION_TIME, Primary, PAIR_PARTITION, 400),
+            plan_fault(PARTITION_TIME + starvation_delay, Host(1), Fault::StarveProcess, 10_000),
+        ];
+        let outcomes = run_choices(&[Copies::Two], 2, &faults, |scenario| {
+            scenario.matches[0].step_duration = 350 * MILLISECOND;
+        });
+        assert_each(&outcomes, |it| it.member_hosts[0] == 0);
+    }
+}

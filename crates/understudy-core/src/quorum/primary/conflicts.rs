@@ -1,4 +1,4 @@
-//! Members whose process has run other records than the log has. The log discards such a process, which may be
+//! Members whose process has been given other records than the log has. The log discards such a process, which may be
 //! the last, so a primary sends it only once its own process has shown that it can continue.
 
 use understudy_protocol::ids::Step;
@@ -11,7 +11,7 @@ use crate::quorum::state::ReplicaState;
 use crate::quorum::timers::{LATE_STEP_TIMEOUT, Timer};
 
 impl Primary {
-    /// Returns the last step of the common prefix of both logs, if the process of `member` has run later steps.
+    /// Returns the last step of the common prefix of both logs, if the process of `member` has been given later records.
     fn find_divergence(&self, state: &ReplicaState, member: &Progress) -> Option<Step> {
         let step = match member.stream {
             Stream::Probing(Some(base)) => state.log.find_boundary(base.offset).step,
@@ -25,7 +25,7 @@ impl Primary {
         let process = member.execution?.process?;
         (self.quorum.current.contains(member.get_id())
             && member.condition != Condition::Gone
-            && process.step > step)
+            && process.step.0.saturating_add(process.running_step_count.into()) > step.0)
             .then_some(step)
     }
 
@@ -67,10 +67,18 @@ impl Primary {
         state: &mut ReplicaState,
         environment: &impl Environment,
     ) {
-        if let Some(process) = state.process.as_mut().filter(|_| self.is_process_contested()) {
+        if !self.is_process_contested() {
+            return;
+        }
+        // An idle process may wait for a file before the probe step. No step runs during a snapshot.
+        let is_step_due = self.needs_probe_step(state)
+            && self.can_append_record(state)
+            && self.copies.get_snapshot_offset().is_none();
+        if let Some(process) = &mut state.process {
             let is_awaited = self.probe_step > Some(process.get_executed_step())
                 || state.timers.has_expired(Timer::LateStep, now);
             process.is_stalled = (is_awaited && !process.is_idle())
+                || is_step_due
                 || environment.get_host_report().is_process_blocked;
         }
     }

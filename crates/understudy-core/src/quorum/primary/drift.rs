@@ -82,8 +82,9 @@ impl Votes {
         self.output.is_some_and(|vote| vote.is_dispute)
     }
 
-    pub fn is_step_late(&self) -> bool {
-        self.output.is_some_and(|vote| !vote.is_dispute)
+    /// Returns since when the running step has been late, unless its result is disputed.
+    pub fn get_late_time(&self) -> Option<HostTime> {
+        self.output.filter(|vote| !vote.is_dispute).map(|vote| vote.started_at)
     }
 
     pub fn get_overtaken_time(&self) -> Option<HostTime> {

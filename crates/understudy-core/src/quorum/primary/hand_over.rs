@@ -120,7 +120,7 @@ impl Primary {
         // A member that cannot fetch a file from this host continues without that record, which is not released.
         let has_failed = self.authority == Authority::Refuted
             || self.blocked_since.is_some()
-            || (self.frozen_since.is_some() && self.votes.is_step_late());
+            || (self.frozen_since.is_some() && self.votes.get_late_time().is_some());
         self.list_members()
             .filter(|it| it.blocked_since.is_none() || (has_failed && it.lacks_file()))
             .filter(|it| is_capable(it) && predicate(it))
@@ -180,6 +180,14 @@ impl Primary {
             })
     }
 
+    /// Returns whether a lack of CPU delays a step that no follower can run, and so none can overtake.
+    fn is_starved_alone(&self, now: HostTime, environment: &impl Environment) -> bool {
+        self.votes.get_late_time().is_some_and(|late_at| now - late_at >= QUORUM_TIMEOUT)
+            && environment.get_host_report().cpu_pressure == CpuPressure::Overloaded
+            && self.followers.iter().all(|it| it.get_matched_process().is_none())
+            && self.list_members().any(|it| it.host.cpu_pressure != CpuPressure::Overloaded)
+    }
+
     pub(super) fn plan_hand_over(
         &mut self,
         now: HostTime,
@@ -187,7 +195,8 @@ impl Primary {
         environment: &impl Environment,
     ) -> Option<(ReplicaId, TakeoverCause)> {
         self.update_departure_scan(now, state);
-        let is_blocked = environment.get_host_report().is_process_blocked;
+        let is_blocked = environment.get_host_report().is_process_blocked
+            || self.is_starved_alone(now, environment);
         self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
         // With the arbiter and one follower it can change the members, and a successor could do no more.
         let is_frozen = !self.has_commit_quorum()

@@ -89,6 +89,8 @@ impl Primary {
         environment: &mut impl Environment,
     ) {
         self.watch_step(now, state);
+        // The record that has just been appended may be the first that conflicts.
+        self.update_probe_step(state);
         self.observe_stall(now, state, environment);
         let (mut deadline, clock) = (HostTime(u64::MAX), environment.get_clock_sample());
         let lease_duration = match state.has_spare_member() {
