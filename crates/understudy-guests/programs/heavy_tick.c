@@ -1,9 +1,10 @@
 // A UDP server of 30 Hz whose tick takes many time slices. Any datagram makes its sender the player.
 //
-//   heavy_tick late|timer|spinning PORT
+//   heavy_tick late|timer|spinning|scheduler PORT
 //
 // late: a second thread is idle, and the tick never sleeps. timer: that thread wakes every millisecond.
 // spinning: the tick then awaits the next wake-up of that thread in a loop that counts its rounds.
+// scheduler: like late, but it handles SIGURG, as Go does.
 #include "check.h"
 
 #include <netinet/in.h>
@@ -15,8 +16,12 @@ static void *count_wakes(void *is_idle) {
     return NULL;
 }
 
+static void ignore_signal(int, siginfo_t *, void *) {}
+
 int main(int, char **arguments) {
-    bool is_late = strcmp(arguments[1], "late") == 0, is_spinning = strcmp(arguments[1], "spinning") == 0;
+    bool is_scheduler = strcmp(arguments[1], "scheduler") == 0;
+    if (is_scheduler) install_handler(SIGURG, ignore_signal, 0);
+    bool is_late = is_scheduler || strcmp(arguments[1], "late") == 0, is_spinning = strcmp(arguments[1], "spinning") == 0;
     int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
     struct sockaddr_in address = {AF_INET, htons(atoi(arguments[2])), {htonl(INADDR_LOOPBACK)}, {0}};
     CHECK(bind(descriptor, (struct sockaddr *)&address, sizeof address) == 0);

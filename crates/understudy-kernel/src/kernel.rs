@@ -75,6 +75,8 @@ impl Kernel {
             working_directory,
             umask: 0o022,
             credentials: Credentials::new(&program.user),
+            file_size_limit: libc::RLIM_INFINITY,
+            executable: None,
             executable_path: Default::default(),
             directory: Some(directory),
         };
@@ -114,6 +116,9 @@ impl Kernel {
         if !self.timers.is_empty() {
             self.advance_time(guest.get_time());
         }
+        if let awaited_thread @ Some(_) = self.find_lock_owner(thread, number, arguments) {
+            return Some(Outcome::Unfinished { awaited_thread });
+        }
         let (progress, held_count) = (self.end_wait(thread), self.count_held_files(thread));
         self.waits.bound_files = progress.bound_files;
         let mut context = Context { thread, progress, ..Context::new(self, guest) };
@@ -140,7 +145,10 @@ impl Kernel {
             Err(Failure::NeedsFile) => Outcome::NeedsFile(self.file_system.get_pending_request()),
             Err(Failure::Blocked) => {
                 self.save_progress(thread, progress);
-                Outcome::Blocked { deadline: progress.deadline }
+                match progress.is_split {
+                    true => Outcome::Unfinished { awaited_thread: None },
+                    false => Outcome::Blocked { deadline: progress.deadline },
+                }
             }
         })
     }

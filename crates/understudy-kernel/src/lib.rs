@@ -31,6 +31,7 @@ mod process_table;
 mod readiness;
 mod signalfd;
 mod slab;
+mod split_transfer;
 mod timerfd;
 mod transfer;
 mod wait;

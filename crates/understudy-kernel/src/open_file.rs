@@ -46,7 +46,7 @@ pub(crate) enum Object {
 }
 
 /// An open file, directory, device or pipe.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NodeFile {
     pub offset: u64,
     /// The path of the directory entry that was opened, or else the target of `/proc/self/fd/N`.

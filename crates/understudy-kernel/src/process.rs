@@ -2,15 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 
 use crate::context::Context;
 use crate::credentials::Credentials;
 use crate::descriptors::Descriptor;
+use crate::fs::mapping::MappableFile;
 use crate::fs::node::NodeId;
 use crate::fs::process_directory::ProcessDirectory;
 use crate::guest::{Guest, ProcessId};
 use crate::identity::MAX_DESCRIPTOR_COUNT;
 use crate::kernel::Kernel;
+use crate::open_file::{FileId, Object};
 use crate::slab::Slab;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -21,7 +24,11 @@ pub(crate) struct ProcessFiles {
     pub working_directory: NodeId,
     pub umask: u16,
     pub credentials: Credentials,
-    /// The target of `/proc/self/exe`.
+    /// The soft limit of `RLIMIT_FSIZE`.
+    pub file_size_limit: u64,
+    /// The target of `/proc/self/exe`, from machine version 5. It is a counted reference.
+    pub executable: Option<FileId>,
+    /// That target without `executable`.
     pub executable_path: ByteBuf,
     /// `None` until a path leads into it.
     pub directory: Option<ProcessDirectory>,
@@ -37,8 +44,9 @@ impl Kernel {
     /// Adds the process `id` as a copy of the selected one.
     pub fn copy_process(&mut self, id: ProcessId) {
         let child = ProcessFiles { directory: None, ..self.process.clone() };
-        for (_, descriptor) in child.descriptors.iterate_entries() {
-            self.files[descriptor.file].reference_count += 1;
+        let files = child.descriptors.iterate_entries().map(|(_, descriptor)| descriptor.file);
+        for file in files.chain(child.executable) {
+            self.files[file].reference_count += 1;
         }
         self.file_system.nodes[child.working_directory].reference_count += 1;
         self.process.insert_entry(id, child);
@@ -53,10 +61,25 @@ impl Kernel {
         Context::new(self, guest).close_descriptors(|_, descriptor| descriptor.closes_on_exec);
     }
 
+    /// Makes `/proc/self/exe` follow `file`, from [`Self::open_executable`], through renames and its removal. Call it
+    /// before [`Self::commit_exec`] closes a descriptor that may be the last reference.
+    pub fn keep_executable(&mut self, guest: &mut dyn Guest, file: &MappableFile) {
+        let entry = file.entry.clone().filter(|_| self.machine_version >= MachineVersion::Fifth);
+        let file = entry.map(|(node, it)| self.create_file(Object::Node(*it), node, libc::O_PATH));
+        self.replace_executable(guest, file);
+    }
+
+    fn replace_executable(&mut self, guest: &mut dyn Guest, file: Option<FileId>) {
+        if let Some(previous) = std::mem::replace(&mut self.process.executable, file) {
+            Context::new(self, guest).release_file(previous);
+        }
+    }
+
     /// Closes every descriptor of the selected process and forgets its threads, as its exit does.
     pub fn close_process(&mut self, guest: &mut dyn Guest) {
         self.remove_own_threads(guest);
         Context::new(self, guest).close_descriptors(|_, _| true);
+        self.replace_executable(guest, None);
     }
 
     /// Closes the descriptors of all processes, which ends the TCP connections of players.
@@ -83,6 +106,15 @@ impl Kernel {
     pub fn set_descriptor_limit(&mut self, id: ProcessId, limit: u64) {
         if let Some(process) = self.process.get_mut(id) {
             process.descriptor_limit = limit.min(MAX_DESCRIPTOR_COUNT.into()) as u32;
+        }
+    }
+
+    /// Sets the soft limit of `RLIMIT_FSIZE` for the process `id`. It has no effect before machine version 5.
+    pub fn set_file_size_limit(&mut self, id: ProcessId, limit: u64) {
+        if let Some(process) = self.process.get_mut(id)
+            && self.machine_version >= MachineVersion::Fifth
+        {
+            process.file_size_limit = limit;
         }
     }
 

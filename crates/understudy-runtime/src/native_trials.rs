@@ -59,6 +59,11 @@ impl NativeTrial {
         matches!(self.state, TrialState::Running { .. })
     }
 
+    /// Returns whether a trial has succeeded since the latest long run.
+    pub fn has_succeeded(&self) -> bool {
+        self.allowed_slice_count > 0 && !self.is_running()
+    }
+
     /// Returns whether the current tick has taken no longer than those of a successful trial may.
     pub fn is_usual_tick(&self) -> bool {
         self.slice_count <= self.allowed_slice_count
@@ -92,9 +97,9 @@ impl NativeTrial {
         self.slice_count = 0;
     }
 
-    /// Records a tick at `now`, and returns whether it completes a trial. If the ticks take less than half of the
-    /// time, translation delays none, and a trial needs 2 to the power of `light_exponent` windows.
-    pub fn record_tick(&mut self, now: GuestTime, light_exponent: u32) -> bool {
+    /// Records a tick at `now`, and returns whether it completes a trial. A trial needs 2 to the power of one of the
+    /// `exponents` windows: the first if the ticks take less than half of the time, so that translation delays none.
+    pub fn record_tick(&mut self, now: GuestTime, exponents: [u32; 2]) -> bool {
         let slice_count = std::mem::take(&mut self.slice_count);
         let window = match &mut self.state {
             TrialState::Running { remaining_tick_count: 1 } => {
@@ -116,17 +121,17 @@ impl NativeTrial {
         window.max_slice_count = window.max_slice_count.max(slice_count);
         if window.tick_count == WINDOW_TICK_COUNT {
             let window = std::mem::take(window);
-            self.evaluate_window(window, now, light_exponent);
+            self.evaluate_window(window, now, exponents);
         }
         false
     }
 
-    fn evaluate_window(&mut self, window: Window, now: GuestTime, light_exponent: u32) {
+    fn evaluate_window(&mut self, window: Window, now: GuestTime, exponents: [u32; 2]) {
         self.window_count = self.window_count.saturating_add(1);
         let is_light =
             2 * u64::from(window.slice_count) * SLICE_NANOSECONDS < now.0 - window.start_time.0;
         let exponent = (self.failure_count.max(PREEMPTION_EXPONENTS[self.preemption_count]))
-            .max(if is_light { light_exponent } else { 0 });
+            .max(exponents[usize::from(!is_light)]);
         if self.window_count >= 1 << exponent
             && 2 * window.long_tick_count >= WINDOW_TICK_COUNT
             && window.max_slice_count <= MAX_TICK_SLICE_COUNT
@@ -151,7 +156,7 @@ mod tests {
     ) -> Option<u64> {
         (1..=MAX_TICK_COUNT).find(|index| {
             (0..count_slices(trial.is_running())).for_each(|_| trial.record_slice());
-            trial.record_tick(GuestTime(index * 33_000_000), light_exponent)
+            trial.record_tick(GuestTime(index * 33_000_000), [light_exponent, 0])
         })
     }
 

@@ -13,6 +13,7 @@ use understudy_protocol::log::{Event, MachineVersion, Record};
 use understudy_protocol::output::StepStatus;
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
+use understudy_protocol::time::GuestTime;
 
 use crate::clock::Clock;
 use crate::code::ScanCache;
@@ -62,6 +63,8 @@ pub struct Task {
     /// The process that gets the stop signal, and whose exit ends the match.
     pub first_process_id: ProcessId,
     pub has_created_process: bool,
+    /// The time until which no thread yields to a process whose memory is parked.
+    pub residency_end: GuestTime,
     #[serde(skip)]
     pub scan_cache: ScanCache,
     pub threads: Scheduler,
@@ -170,6 +173,7 @@ impl Process {
             space: ProcessTable::new(FIRST_SPACE_ID, Space::default()),
             first_process_id: id,
             has_created_process: false,
+            residency_end: GuestTime(0),
             scan_cache: ScanCache::default(),
             threads: Scheduler::default(),
             futexes: Futexes::default(),

@@ -139,7 +139,7 @@ impl Executor<'_> {
             Stop::Emulating => {
                 self.task.clock.add_cost(MAX_EMULATION_COUNT * TRAP_NANOSECONDS);
                 self.task.threads.record_progress();
-                self.task.threads.yield_current();
+                self.yield_thread();
             }
             Stop::SliceEnd => self.end_slice(),
             Stop::Polling => self.end_polling_slice(),
@@ -437,7 +437,7 @@ impl Executor<'_> {
         let registers = &mut self.task.threads.get_current_mut().context.registers;
         (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
         match self.take_slice_end() {
-            true => self.task.threads.yield_current(),
+            true => self.yield_thread(),
             false => self.task.threads.consume_slice(),
         }
     }

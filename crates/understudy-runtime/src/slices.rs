@@ -146,12 +146,15 @@ impl ThreadSlices {
         }
     }
 
-    /// Records that the thread takes part in a tick at `now`, which `is_sample` for its trial or not.
-    pub fn record_tick(&mut self, now: GuestTime, is_sample: bool) {
+    /// Records that the thread takes part in a tick at `now`, which `is_sample` for its trial or not. If it `runs_jobs`
+    /// too, each long native run defers the trial, however late the translated ticks are.
+    pub fn record_tick(&mut self, now: GuestTime, is_sample: bool, runs_jobs: bool) {
         if self.has_short_runs || !is_sample {
             self.trial.skip_tick();
         } else {
-            self.has_short_runs = self.trial.record_tick(now, 2 * self.backoff_count);
+            let exponent = 2 * self.backoff_count;
+            let exponents = [exponent, if runs_jobs { exponent } else { 0 }];
+            self.has_short_runs = self.trial.record_tick(now, exponents);
         }
     }
 
@@ -278,17 +281,19 @@ impl Executor<'_> {
         if self.has_legacy_slices() {
             return slices.has_short_runs;
         }
-        let runs_only_ticks =
-            || threads.ticks.is_tick_thread(&slices.tick_history) && self.allows_native_ticks();
+        let runs_only_ticks = || {
+            threads.ticks.is_tick_thread(&slices.tick_history)
+                && (slices.trial.has_succeeded() || !self.runs_jobs_on_tick_threads())
+        };
         slices.has_short_runs
             && !self.task.is_recorded
             && (!self.has_competing_thread() || runs_only_ticks())
     }
 
-    /// Returns whether the tick threads of the selected process can become native.
-    pub fn allows_native_ticks(&self) -> bool {
-        // A scheduler that preempts its tasks with this signal, as that of Go, runs any of them on the tick thread.
-        !self.task.is_recorded && !self.task.process.signals.get_action(libc::SIGURG).has_handler()
+    /// Returns whether the selected process has a scheduler that preempts its tasks with `SIGURG`, as that of Go. It runs
+    /// any of them on the thread of the tick.
+    pub fn runs_jobs_on_tick_threads(&self) -> bool {
+        self.task.process.signals.get_action(libc::SIGURG).has_handler()
     }
 
     /// Counts the syscall `number`, which has returned `result`, against the slice of the current thread. The count
@@ -425,6 +430,14 @@ impl Executor<'_> {
             self.task.threads.record_used_slice(self.task.clock.get_time(), used_count);
         }
         self.task.threads.preempt_current(Preemption::SliceEnd);
+    }
+
+    /// Switches away from the current thread after a part of a long syscall, which stands for a slice.
+    pub fn end_syscall_part(&mut self) {
+        self.task.threads.get_current_mut().slices.kind = SliceKind::Background;
+        self.profiler.begin_slice(None);
+        self.slice_count += 1;
+        self.end_slice();
     }
 
     /// Returns whether the slice of the current thread starts the hang timeout. A job that leaves the tick running is

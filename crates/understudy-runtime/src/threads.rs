@@ -67,6 +67,8 @@ pub enum WaitKind {
     /// A file result or a clock sample. The syscall is repeated in the next step, and no signal
     /// interrupts it.
     NextRecord,
+    /// The next turn of the thread, in which the syscall is repeated. No signal interrupts it.
+    NextTurn,
     /// The clock sample for `rdtsc` or `rdtscp`. The thread is not in a syscall.
     CounterSample,
     /// A futex wake-up.
@@ -130,6 +132,10 @@ pub struct Thread {
 }
 
 impl Thread {
+    pub fn is_woken(&self) -> bool {
+        self.is_woken
+    }
+
     /// Adds all but the AVX-512 registers, which the `cpuid` table hides.
     pub fn list_working_set(&self, list: &mut PrefetchList) {
         let start = std::ptr::from_ref(self).addr();

@@ -18,6 +18,10 @@ const MIN_TOTAL_TICK_COUNT: u64 = 12;
 /// Replies to inputs count as ticks only after this time without an update that a timeout has caused.
 const MAX_TICK_INTERVAL_NANOSECONDS: u64 = NANOSECONDS_PER_SECOND;
 
+/// A tick thread that may also run jobs gets a trial only after this many ticks without blocking. Translation then
+/// probably costs ticks all the time, whereas a native job would stall them once.
+const MIN_SATURATED_TICK_COUNT: u64 = 96;
+
 /// The first of a chain of threads, each of which has woken the next.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct WakeOrigin {
@@ -133,12 +137,15 @@ impl Executor<'_> {
         }
         thread.slices.tick_history.record_tick(tick_index);
         let history = thread.slices.tick_history;
+        let is_saturated = tick_index - thread.slices.block_tick_count >= MIN_SATURATED_TICK_COUNT;
+        let runs_jobs = self.runs_jobs_on_tick_threads();
         // While another thread has run a tick, this one may have run a job.
         let is_sample = distance == 1
             && self.task.threads.ticks.is_tick_thread(&history)
-            && self.allows_native_ticks();
+            && !self.task.is_recorded
+            && (is_saturated || !runs_jobs);
         let thread = self.task.threads.find_thread(id).expect("the thread was just found");
-        thread.slices.record_tick(self.task.clock.get_time(), is_sample);
+        thread.slices.record_tick(self.task.clock.get_time(), is_sample, runs_jobs);
     }
 
     /// Returns whether a long slice of the current thread may delay a tick that would otherwise be on time.

@@ -7,7 +7,7 @@ use understudy_kernel::{ProcessId, ThreadId};
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::time::GuestTime;
 
-use crate::clock::{Clock, ClockKind, Deadline, MIN_SLEEP_NANOSECONDS};
+use crate::clock::{Clock, ClockKind, Deadline, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
 use crate::signals::{SignalRecord, get_signal_bit};
 
@@ -17,6 +17,8 @@ pub enum TimerId {
     Interval(u32),
     /// The id from `timer_create`.
     Posix(u32),
+    /// The limit of `RLIMIT_CPU` that sends this signal.
+    CpuLimit(i32),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -90,6 +92,29 @@ impl Executor<'_> {
     pub fn get_next_timer_expiry(&self) -> Option<GuestTime> {
         let processes = self.task.process.iterate_entries();
         processes.filter_map(|(_, process)| process.timers.get_next_expiry(&self.task.clock)).min()
+    }
+
+    /// Makes the process `id` get `SIGXCPU` in each second of CPU time beyond its soft limit, and `SIGKILL` at its hard
+    /// limit. The limits have no effect before machine version 5.
+    pub fn arm_cpu_limits(&mut self, id: ProcessId) {
+        let has_effect = self.task.machine_version >= MachineVersion::Fifth;
+        let Some(process) = self.task.process.get_mut(id).filter(|_| has_effect) else { return };
+        let clock = ClockKind::ProcessCpu(id);
+        let limits = process.attributes.get_cpu_limits();
+        for (number, seconds) in [libc::SIGXCPU, libc::SIGKILL].into_iter().zip(limits) {
+            let (timer_id, table) = (TimerId::CpuLimit(number), &mut process.timers.table);
+            let Some(nanoseconds) = seconds.checked_mul(NANOSECONDS_PER_SECOND) else {
+                table.remove(&timer_id);
+                continue;
+            };
+            let signal = SignalRecord::new(number, libc::SI_KERNEL, 0, 0);
+            let timer = Timer {
+                deadline: Some(Deadline { clock, nanoseconds }),
+                interval_nanoseconds: NANOSECONDS_PER_SECOND,
+                ..Timer::new(clock, Some(signal), None)
+            };
+            table.insert(timer_id, timer);
+        }
     }
 
     /// Sends the signals of the timers that are due.

@@ -89,6 +89,30 @@ fn a_busy_child_is_preempted_reproducibly() {
 }
 
 #[test]
+fn forked_workers_that_read_the_clock_or_poll_rarely_take_turns() {
+    Guest::build_command("processes/clock_workers.c").run_repeatably(&Exited(0));
+}
+
+#[test]
+fn limits_of_file_sizes_and_cpu_time_have_an_effect() {
+    check_long_program(&Guest::build_command("processes/resource_limits.c"));
+}
+
+#[test]
+fn the_executable_link_follows_the_file_and_not_its_path() {
+    let report = r#"basename "$(readlink /proc/$$/exe)"; exec /proc/self/exe -c "echo same""#;
+    let script = [":", "mv launcher moved", "cp /bin/false new; mv new launcher", "rm launcher"]
+        .map(|change| format!("cp /bin/dash launcher; ./launcher -c '{change}; {report}'; "));
+    let script = format!(r#"cd "$(mktemp -d)"; {} rm -r "$PWD""#, script.concat());
+    check_long_program(&Guest::from_arguments(&["/bin/sh", "-c", &script]));
+}
+
+#[test]
+fn an_execve_and_an_exit_release_robust_mutexes() {
+    check_program("robust_mutex.c");
+}
+
+#[test]
 fn a_loop_of_forks_lets_other_processes_run() {
     Guest::build_command("processes/forking_child.c").run_repeatably(&Exited(0));
 }

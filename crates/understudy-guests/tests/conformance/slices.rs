@@ -13,7 +13,7 @@ use understudy_guests::jobs::{
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_supervisor::runner::{LocalRunner, PlayerTranscript, RunnerOptions, Transcript};
 
-use crate::harness::{TIMEOUT, check_replay};
+use crate::harness::{Guest, TIMEOUT, check_replay};
 
 const RESTORE_COUNT: u64 = 6;
 /// Twice the nominal CPU time of a slice.
@@ -145,12 +145,23 @@ fn a_background_job_of_page_faults_delays_no_tick() {
     }
 }
 
-/// Returns the slices of 20 ticks of `heavy_tick.c` in `mode`, after 60 earlier ticks.
-fn count_slices_of_later_ticks(mode: &str) -> u64 {
+#[test]
+fn a_long_read_or_write_runs_in_parts_and_stays_whole() {
+    let mut guest = Guest::build_command("long_transfers.c");
+    guest.run_natively(&ExitStatus::Exited(0));
+    guest.program.arguments.push("parts".into());
+    let runner = guest.run_to_exit(RunnerOptions::default());
+    let Transcript { status, stderr, .. } = runner.get_transcript();
+    assert_eq!(status.exit_status, Some(ExitStatus::Exited(0)), "{}", stderr.escape_ascii());
+    check_replay(&runner, status.step.0 / (2 * RESTORE_COUNT));
+}
+
+/// Returns the slices of 20 ticks of `heavy_tick.c` in `mode`, after `earlier_tick_count`.
+fn count_slices_of_later_ticks(mode: &str, earlier_tick_count: u32) -> u64 {
     let (program, _directory) = build_server(&format!("heavy_tick.c {mode}"));
     let options = RunnerOptions { digest_interval: Some(4), ..RunnerOptions::default() };
     let mut player = RunnerPlayer::start_server(&program, options).unwrap();
-    let [first_count, last_count] = [60, 20].map(|tick_count| {
+    let [first_count, last_count] = [earlier_tick_count, 20].map(|tick_count| {
         (0..tick_count).for_each(|_| drop(player.receive_update().unwrap()));
         player.runner.get_transcript().slice_count
     });
@@ -160,17 +171,23 @@ fn count_slices_of_later_ticks(mode: &str) -> u64 {
 
 #[test]
 fn a_long_tick_becomes_native_although_it_never_sleeps() {
-    assert_eq!(count_slices_of_later_ticks("late"), 0);
+    assert_eq!(count_slices_of_later_ticks("late", 60), 0);
 }
 
 #[test]
 fn a_long_tick_becomes_native_although_another_thread_wakes() {
-    assert_eq!(count_slices_of_later_ticks("timer"), 0);
+    assert_eq!(count_slices_of_later_ticks("timer", 60), 0);
+}
+
+#[test]
+fn a_tick_on_the_thread_of_a_scheduler_becomes_native_only_after_it_has_long_been_late() {
+    assert_ne!(count_slices_of_later_ticks("scheduler", 60), 0);
+    assert_eq!(count_slices_of_later_ticks("scheduler", 200), 0);
 }
 
 #[test]
 fn a_tick_that_spins_for_another_thread_stays_translated() {
-    assert_ne!(count_slices_of_later_ticks("spinning"), 0);
+    assert_ne!(count_slices_of_later_ticks("spinning", 60), 0);
 }
 
 #[test]

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::failure::*;
 use crate::guest::{Guest, Overcommit};
 use crate::kernel::Kernel;
+use crate::open_file::NodeFile;
 use crate::outcome::{Errno, FileError};
 
 /// A regular file. The handle is valid until the next syscall, and while the file is mapped.
@@ -39,6 +40,8 @@ pub struct MappableFile {
     pub content: Option<ContentReference>,
     /// Whether a mapping of it may be writable.
     pub allows_writing: bool,
+    /// The node and the directory entry of an executable.
+    pub(crate) entry: Option<(NodeId, Box<NodeFile>)>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -205,6 +208,7 @@ impl FileSystem {
             size: data.size,
             content,
             allows_writing: true,
+            entry: None,
         }
     }
 }
@@ -385,6 +389,8 @@ impl Context<'_> {
             _ => return Err(EACCES),
         }
         file_system.load_content(self.guest, location.parent, &location.name, id)?;
-        Ok(self.kernel.file_system.describe_file(id, self.kernel.get_location_path(&location)))
+        let entry = Some((id, Box::new(self.kernel.create_node_file(&location, id))));
+        let path = self.kernel.get_location_path(&location);
+        Ok(MappableFile { entry, ..self.kernel.file_system.describe_file(id, path) })
     }
 }

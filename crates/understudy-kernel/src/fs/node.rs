@@ -17,6 +17,9 @@ use crate::pipe::Pipe;
 /// An index into the node table. The inode number is one more.
 pub(crate) type NodeId = u32;
 
+/// Stands for the executable of a process in [`NodeKind::DescriptorLink`].
+pub(crate) const EXECUTABLE_DESCRIPTOR: i32 = -1;
+
 /// The seconds and nanoseconds of a file time, as in `timespec`.
 pub(crate) type Timestamp = [i64; 2];
 
@@ -54,7 +57,7 @@ pub(crate) enum NodeKind {
     Generated(super::generated::GeneratedFile),
     /// `/proc/self/task/N/comm`.
     ThreadName(ThreadId),
-    /// `fd/N` in the directory of a process, or `cwd` for `AT_FDCWD`.
+    /// `fd/N` in the directory of a process, `cwd` for `AT_FDCWD`, or `exe` for [`EXECUTABLE_DESCRIPTOR`].
     DescriptorLink(ProcessId, i32),
     /// The name of a Unix socket, with the socket while it is open.
     Socket(Option<FileId>),

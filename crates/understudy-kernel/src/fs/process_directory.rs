@@ -6,7 +6,7 @@ use understudy_protocol::files::Owner;
 use understudy_protocol::log::MachineVersion;
 
 use super::generated::{GeneratedFile, find_thread_file, iterate_files};
-use super::node::{Node, NodeId, NodeKind};
+use super::node::{EXECUTABLE_DESCRIPTOR, Node, NodeId, NodeKind};
 use super::tree::FileSystem;
 use crate::context::Context;
 use crate::guest::{ProcessId, ThreadId};
@@ -149,8 +149,11 @@ impl Context<'_> {
                     );
                 }
             }
-            Some((_, process, nodes)) => {
-                let link = NodeKind::Symlink(process.executable_path.clone());
+            Some((id, process, nodes)) => {
+                let link = match process.executable {
+                    Some(_) => NodeKind::DescriptorLink(id, EXECUTABLE_DESCRIPTOR),
+                    None => NodeKind::Symlink(process.executable_path.clone()),
+                };
                 self.kernel.file_system.nodes[nodes.executable_link].kind = link;
             }
             None => {}

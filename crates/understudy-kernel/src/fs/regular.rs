@@ -2,7 +2,7 @@
 
 use understudy_protocol::log::MachineVersion;
 
-use super::node::NodeKind;
+use super::node::{NodeId, NodeKind};
 use super::resolve::{PathArgument, Target};
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
@@ -65,6 +65,21 @@ impl Context<'_> {
         })
     }
 
+    /// Raises `SIGXFSZ` and gives `EFBIG` if a file would grow to `size`, beyond the limit of the process.
+    fn check_size_limit(&mut self, size: u64) -> SyscallResult<()> {
+        if size > self.kernel.process.file_size_limit {
+            self.raise_signal(libc::SIGXFSZ);
+            return Err(EFBIG);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::check_size_limit`], unless the file `node` has that size already.
+    fn check_growth(&mut self, node: NodeId, size: u64) -> SyscallResult<()> {
+        let is_growing = size > self.kernel.file_system.get_data(node).size;
+        if is_growing { self.check_size_limit(size) } else { Ok(()) }
+    }
+
     pub fn write_regular_file(
         &mut self,
         id: FileId,
@@ -82,6 +97,9 @@ impl Context<'_> {
                 self.kernel.file_system.get_data(node).size;
         }
         let count = self.transfer_at_offset(id, offset, |context, mut position| {
+            context.check_size_limit(position + 1)?;
+            let length =
+                (context.kernel.process.file_size_limit - position).min(length as u64) as usize;
             check_condition(position + length as u64 <= MAX_FILE_BYTES, EFBIG)?;
             context.drain_source(&mut source, length, |context, chunk| {
                 context.kernel.file_system.write_data(context.guest, node, position, chunk)?;
@@ -136,7 +154,8 @@ impl Context<'_> {
             _ => return Err(EINVAL),
         }
         file_system.load_content(self.guest, location.parent, &location.name, id)?;
-        file_system.resize_data(self.guest, id, size);
+        self.check_growth(id, size)?;
+        self.kernel.file_system.resize_data(self.guest, id, size);
         self.kernel.report_node_change(&location, id, libc::IN_MODIFY);
         Ok(0)
     }
@@ -148,6 +167,7 @@ impl Context<'_> {
         let is_regular =
             matches!(self.kernel.file_system.nodes[file.node].kind, NodeKind::Regular(_));
         check_condition(is_regular && file.is_writable(), EINVAL)?;
+        self.check_growth(file.node, size)?;
         self.resize_open_file(id, size);
         Ok(0)
     }
@@ -170,6 +190,7 @@ impl Context<'_> {
         let NodeKind::Regular(data) = &node.kind else { return Err(ENODEV) };
         let end = decode_size(offset.saturating_add(length))?;
         if mode == 0 && end > data.size {
+            self.check_size_limit(end)?;
             self.resize_open_file(id, end);
         } else if self.kernel.machine_version >= MachineVersion::Third {
             self.kernel.report_file_change(id, libc::IN_MODIFY);

@@ -1,6 +1,6 @@
 //! Path resolution.
 
-use super::node::{NodeId, NodeKind};
+use super::node::{EXECUTABLE_DESCRIPTOR, NodeId, NodeKind};
 use super::tree::{ROOT_NODE, join_path};
 use crate::context::Context;
 use crate::failure::*;
@@ -110,14 +110,17 @@ impl Context<'_> {
         id: ProcessId,
         descriptor: i32,
     ) -> SyscallResult<Location> {
-        if id == self.kernel.process.get_selected_id() {
+        if id == self.kernel.process.get_selected_id() && descriptor != EXECUTABLE_DESCRIPTOR {
             return self.locate_descriptor(descriptor);
         }
         let process = self.kernel.process.get(id).ok_or(ENOENT)?;
         if descriptor == libc::AT_FDCWD {
             return Ok(Location::from_node(process.working_directory));
         }
-        let file = process.descriptors.get(descriptor as u32).ok_or(ENOENT)?.file;
+        let file = match descriptor {
+            EXECUTABLE_DESCRIPTOR => process.executable.ok_or(ENOENT)?,
+            _ => process.descriptors.get(descriptor as u32).ok_or(ENOENT)?.file,
+        };
         Ok(Location { file: Some(file), ..Location::from_node(self.kernel.files[file].node) })
     }
 

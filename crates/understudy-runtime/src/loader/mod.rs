@@ -188,6 +188,9 @@ impl Executor<'_> {
             signals.pending = std::mem::take(&mut thread.signals.pending);
             nice_value = if keeps_nice_value { thread.nice_value } else { 0 };
         }
+        if self.supports_child_processes() {
+            self.release_shared_futexes();
+        }
         self.renew_space();
         let layout = self.task.space.layout;
         vdso::map_vdso(self.memory, self.content, self.task.machine_version)?;
@@ -201,7 +204,10 @@ impl Executor<'_> {
             None => (0, program_entry_point),
         };
         // This closes descriptors, so it follows the last read of a file that one may have kept alive.
-        self.call_kernel(|kernel, guest| kernel.commit_exec(guest, &program.file.path));
+        self.call_kernel(|kernel, guest| {
+            kernel.keep_executable(guest, &program.file);
+            kernel.commit_exec(guest, &program.file.path);
+        });
 
         let execute_bit = if program.has_executable_stack { libc::PROT_EXEC } else { 0 };
         let protection = Protection(Protection::READ_WRITE.0 | execute_bit);
@@ -239,7 +245,7 @@ impl Executor<'_> {
         task.threads.insert_thread((id, id), context, signals, name).nice_value = nice_value;
         (task.process.has_executed, task.process.exit_signal) = (true, libc::SIGCHLD);
         task.process.signals.reset_handlers();
-        task.process.timers.table.retain(|id, _| matches!(id, TimerId::Interval(_)));
+        task.process.timers.table.retain(|id, _| !matches!(id, TimerId::Posix(_)));
         let heap_start = layout.get_heap_start(bias + program.span.end);
         task.space.image = Image { heap: heap_start..heap_start, stack };
         Ok(())

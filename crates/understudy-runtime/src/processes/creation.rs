@@ -68,6 +68,7 @@ impl Executor<'_> {
             child.signals.reset_handlers();
         }
         self.task.process.insert_entry(id, child);
+        self.arm_cpu_limits(id);
         self.task.has_created_process = true;
         self.get_kernel().copy_process(id);
         Ok(())

@@ -7,6 +7,7 @@ use understudy_protocol::program::ExitStatus;
 use super::{ProcessState, StateChange};
 use crate::clock::ClockKind;
 use crate::executor::Executor;
+use crate::memory::RegionKind;
 use crate::signals::SignalRecord;
 use crate::threads::{Wait, WaitKind};
 
@@ -43,11 +44,12 @@ impl Executor<'_> {
     }
 
     /// Releases what the threads of the selected process hold in memory that another process can see.
-    fn release_shared_futexes(&mut self) {
+    pub fn release_shared_futexes(&mut self) {
         let mut regions = self.memory.iterate_space(self.get_space_id());
-        let has_alias = regions.any(|region| region.alias_offset.is_some());
+        let has_shared_region =
+            regions.any(|it| it.alias_offset.is_some() || it.kind == RegionKind::Shared);
         drop(regions);
-        if (has_alias || self.is_space_shared()) && self.make_space_resident() {
+        if (has_shared_region || self.is_space_shared()) && self.make_space_resident() {
             let ids = self.list_own_thread_ids();
             // A dying thread must not take a wake-up or a lock.
             ids.iter().for_each(|&id| self.task.futexes.remove_waiter(id));

@@ -6,10 +6,12 @@
 use std::ops::Range;
 
 use understudy_kernel::Errno;
+use understudy_protocol::time::GuestTime;
 
 use super::Space;
 use crate::executor::Executor;
 use crate::memory::{GUEST_START, PARKING_RANGE, Region, SpaceId, USER_END};
+use crate::slice_length::SLICE_NANOSECONDS;
 
 /// The virtual cost of moving a region to its own addresses, which is less than the real one.
 const MOVE_NANOSECONDS: u64 = 3_000;
@@ -85,7 +87,31 @@ impl Executor<'_> {
             self.relocate_range(source, target.start);
         }
         self.memory.mark_resident(space_id);
+        self.task.residency_end =
+            GuestTime(self.task.clock.get_time().0.saturating_add(SLICE_NANOSECONDS));
         true
+    }
+
+    /// Moves the current thread, which has neither blocked nor used up its slice, behind the others. A switch to a
+    /// parked process takes about as long as a slice, so that long after the latest one only a woken thread causes it.
+    #[inline]
+    pub fn yield_thread(&mut self) {
+        self.task.threads.yield_current();
+        if self.task.clock.get_time() < self.task.residency_end {
+            self.skip_parked_threads();
+        }
+    }
+
+    #[cold]
+    fn skip_parked_threads(&mut self) {
+        let is_resident = |id| {
+            self.task.process.get(id).is_some_and(|it| !self.memory.has_parked_regions(it.space_id))
+        };
+        let thread = (self.task.threads.iterate_runnable_threads())
+            .find(|thread| thread.is_woken() || is_resident(thread.process_id));
+        if let Some(id) = thread.map(|thread| thread.id) {
+            self.task.threads.move_to_front(id);
+        }
     }
 
     /// Returns whether a process other than the selected one uses its space.

@@ -38,8 +38,8 @@ const RESOURCES: [(&str, &str); 16] = [
     ("realtime timeout", "us"),
 ];
 
-/// Values that the guest can set and read back. Only the limits of the stack, of descriptors and of core files have
-/// an effect.
+/// Values that the guest can set and read back. Only the limits of the stack, of descriptors, of CPU time and of the
+/// sizes of files and core files have an effect.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Attributes {
     /// The soft and hard limit of each resource.
@@ -78,6 +78,11 @@ impl Attributes {
         });
         let header = format_line("Limit", ["Soft Limit".into(), "Hard Limit".into()], "Units");
         [header].into_iter().chain(lines).collect()
+    }
+
+    /// Returns the soft and the hard limit of the CPU time in seconds.
+    pub fn get_cpu_limits(&self) -> [u64; 2] {
+        self.limits[libc::RLIMIT_CPU as usize]
     }
 
     /// Returns the bound on a core file. It is the hard limit, since the soft one starts at 0.
@@ -169,6 +174,8 @@ impl Executor<'_> {
             *limits = [soft_limit, hard_limit];
             match resource as u32 {
                 libc::RLIMIT_NOFILE => self.get_kernel().set_descriptor_limit(id, soft_limit),
+                libc::RLIMIT_FSIZE => self.get_kernel().set_file_size_limit(id, soft_limit),
+                libc::RLIMIT_CPU => self.arm_cpu_limits(id),
                 libc::RLIMIT_STACK if id == self.get_process_id() => self.extend_stack()?,
                 _ => {}
             }

@@ -222,7 +222,7 @@ impl Executor<'_> {
         thread.context.registers.rax = 0;
         let cost = thread.busy_wait.record_empty_poll((libc::SYS_sched_yield as u64, 0));
         self.task.clock.add_cost(cost.unwrap_or(0));
-        self.task.threads.yield_current();
+        self.yield_thread();
         Ok(Action::Continue)
     }
 }

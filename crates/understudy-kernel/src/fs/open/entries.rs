@@ -13,7 +13,7 @@ use crate::open_file::{EntryState, FileId, NodeFile, Object, OpenFile};
 impl Kernel {
     /// Returns the state of a file that opens `node` at `location`. For `O_TMPFILE`, `location` is
     /// the directory.
-    pub(super) fn create_node_file(&self, location: &Location, node: NodeId) -> NodeFile {
+    pub(in crate::fs) fn create_node_file(&self, location: &Location, node: NodeId) -> NodeFile {
         let mut path = self.get_location_path(location);
         let (mut parent, mut entry_state) = (location.parent, EntryState::Linked);
         if self.machine_version < MachineVersion::Third {
