@@ -40,6 +40,7 @@ Each match has copies on two hosts, and the smallest match is unknown, since it 
 A majority of the offered members proves nothing, since a primary can replace all followers within its epoch. But each later record has two members, and each saves it. With at most one
 unreported host, the latest offer is therefore the latest record, up to the 0.5 s of a save and an emptied disk. With more, no rule can be certain. Keeping every such match for the operator would
 stop all matches of a failed rack. So a member is trusted if its host had answers until the shard failed: a replaced member reads its record once it stops hearing the others. That was no proof, and [is now a choice of the operator](bugs/RE4-acceptance-without-proof.md).
+The answers are [ordered without wall clocks](bugs/DR3-acceptance-compares-wall-clocks.md).
 
 ## AL1
 

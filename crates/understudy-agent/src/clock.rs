@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+pub use understudy_arbiter::read_host_time;
 use understudy_core::clock::sample_wall_time;
 use understudy_protocol::time::{HostTime, WallTime};
 
@@ -14,15 +15,6 @@ const FIRST_CALIBRATION_INTERVAL: Duration = Duration::from_millis(1);
 /// `RATE_TOLERANCE_DIVISOR` for the slewing of NTP and the error of the calibration.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(1);
 const RATE_TOLERANCE_DIVISOR: u32 = 100;
-
-/// Returns `CLOCK_BOOTTIME`. It also runs while the machine is suspended, so leases expire then. A
-/// hypervisor can stop it; see [`PauseDetector`].
-pub fn read_host_time() -> HostTime {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the call writes only to `time`. It goes through libc so that a preloaded library can stop the clock.
-    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-    HostTime(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
-}
 
 /// Returns `CLOCK_REALTIME`.
 pub fn read_wall_time() -> WallTime {

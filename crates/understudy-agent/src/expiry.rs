@@ -11,7 +11,7 @@ use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_operator::config::HostLimits;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostRecord, MatchRecord};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{HostTime, WallTime};
 use understudy_results::list_holders;
 
 use crate::clock::{read_host_time, read_wall_time};
@@ -98,7 +98,7 @@ impl ExpiryTracker {
     }
 
     /// Returns whether the wall clock shows that the end of `record` is older than the retention of this host.
-    /// That alone must not delete anything.
+    /// That alone must not delete or hide anything.
     pub fn is_older_than_retention(&self, record: &MatchRecord) -> bool {
         let retention = self.get_retention(record, []);
         record.end.as_ref().is_some_and(|end| read_wall_time() - end.ended_at >= retention)
@@ -112,8 +112,7 @@ impl ExpiryTracker {
     ) -> bool {
         let retention = self.get_retention(record, holders);
         record.end.as_ref().is_some_and(|end| {
-            self.observe_end(record.descriptor.id) >= retention.min(MAX_OBSERVATION_TIME)
-                && read_wall_time() - end.ended_at >= retention
+            has_retention_passed(end.ended_at, self.observe_end(record.descriptor.id), retention)
         })
     }
 
@@ -128,6 +127,19 @@ impl ExpiryTracker {
         }
         Ok(self.is_past_retention(record, &read_holders(arbiter, record).await?))
     }
+}
+
+/// Returns whether the latest data loss may be within `retention`, or `None` if the arbiter has had none.
+pub(crate) fn is_data_loss_recent(arbiter: &Arbiter, retention: Duration) -> Option<bool> {
+    let (lost_at, known_duration) =
+        arbiter.find_data_loss_time().zip(arbiter.measure_data_loss_age())?;
+    Some(!has_retention_passed(lost_at, known_duration, retention))
+}
+
+/// Returns whether `retention` has passed since an event that some host has dated `time`, and that this agent has
+/// known for `known_duration`.
+fn has_retention_passed(time: WallTime, known_duration: Duration, retention: Duration) -> bool {
+    known_duration >= retention.min(MAX_OBSERVATION_TIME) && read_wall_time() - time >= retention
 }
 
 /// Records of earlier releases have 0 `seconds` for a retention that is unknown. The default applies to them.

@@ -8,6 +8,7 @@ mod cpu_monitor;
 mod disk;
 mod eviction;
 mod expiry;
+mod fleet_state;
 mod gateway_directory;
 mod gateways;
 pub mod heap;

@@ -13,8 +13,8 @@ use understudy_protocol::records::MatchRecord;
 use understudy_results::MatchCopy;
 
 use crate::api::ApiState;
-use crate::clock::read_wall_time;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
+use crate::expiry::is_data_loss_recent;
 use crate::host::Host;
 use crate::mailbox::{SlotView, collect_from_replicas};
 use crate::match_removal::{delete_match, delete_status};
@@ -211,8 +211,7 @@ impl Sweeper {
     /// Returns whether a data loss of the arbiter within the retention time may explain a missing record.
     async fn may_have_lost_record(&self, match_id: MatchId) -> Result<bool, ArbiterError> {
         let arbiter = &self.host.arbiter;
-        let is_recent = |time| read_wall_time() - time < self.retention;
-        Ok((arbiter.find_data_loss_time().is_some_and(is_recent)
+        Ok((is_data_loss_recent(arbiter, self.retention) == Some(true)
             || !arbiter.has_complete_records())
             && !self.api.expiry.is_removed(match_id)
             && !arbiter.is_removal_proven(match_id).await?)

@@ -20,8 +20,10 @@ use understudy_protocol::records::HostLiveness;
 use understudy_protocol::token::ClusterKey;
 
 use crate::api::ApiState;
+use crate::fleet_state::assign_state_directory;
 use crate::heap::configure_allocator;
 use crate::membership::host_name::HostName;
+use crate::membership::registry::retry_join_call;
 use crate::metrics::Metrics;
 use crate::node::{Node, ReplicaRole};
 use crate::retention::run_retention;
@@ -68,11 +70,14 @@ pub async fn connect_arbiter(
     credentials: &HostCredentials,
     host_name: Option<String>,
 ) -> Result<Arbiter> {
+    let identity = ClientIdentity { host_name, fleet_id: derive_fleet_id(credentials) };
+    Ok(Arbiter::connect_with_identity(&config.arbiter, Some(identity)).await?)
+}
+
+fn derive_fleet_id(credentials: &HostCredentials) -> u128 {
     let key =
         ClusterKey::from_bytes(credentials.cluster_key).derive_key("arbiter fleet identifier", &[]);
-    let fleet_id = u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes"));
-    let identity = ClientIdentity { host_name, fleet_id };
-    Ok(Arbiter::connect_with_identity(&config.arbiter, Some(identity)).await?)
+    u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes"))
 }
 
 async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
@@ -88,6 +93,13 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
     let _state_lock = lock_state_directory(&config.state_directory)?;
+    let has_fleet_id =
+        async |fleet_id| Ok(retry_join_call(|| arbiter.has_fleet_id(fleet_id)).await?);
+    assign_state_directory(&config.state_directory, derive_fleet_id(&credentials), has_fleet_id)
+        .await
+        .with_context(|| {
+            format!("cannot use state_directory {}", config.state_directory.display())
+        })?;
 
     let api_address = config.get_advertised_address(listener.local_addr()?);
     let metrics = Arc::new(Metrics::default());

@@ -8,7 +8,7 @@ use understudy_protocol::records::StoredRecord;
 
 use crate::ArbiterConfig;
 use crate::error::ArbiterError;
-use crate::guard::ClientIdentity;
+use crate::guard::{ClientIdentity, format_fleet_key};
 use crate::request::{Entry, Outcome, Transaction};
 use crate::shards::{
     Creation, CreationCondition, Shards, decode_pointer, join_revision, split_revision,
@@ -67,6 +67,12 @@ impl Arbiter {
     /// Returns the number of requests that this client has sent to etcd, with resends and probes.
     pub fn count_etcd_requests(&self) -> u64 {
         self.shards.count_etcd_requests()
+    }
+
+    /// Returns whether a client with `fleet_id` has used shard 0, as far as its present data shows.
+    pub async fn has_fleet_id(&self, fleet_id: u128) -> Result<bool, ArbiterError> {
+        let key = format_fleet_key(fleet_id);
+        Ok(self.shards.root.read_key(Call::new(Queue::Reads), &key).await?.is_some())
     }
 
     /// Returns the record of `name`, from whichever shard holds it. The read is linearizable.

@@ -20,8 +20,12 @@ pub struct ClientIdentity {
 
 impl ClientIdentity {
     pub(crate) fn format_fleet_key(&self) -> String {
-        format!("fleets/{:032x}", self.fleet_id)
+        format_fleet_key(self.fleet_id)
     }
+}
+
+pub(crate) fn format_fleet_key(fleet_id: u128) -> String {
+    format!("fleets/{fleet_id:032x}")
 }
 
 /// The conditions under which a store executes a request. Its revisions have no base.

@@ -34,6 +34,12 @@ impl Arbiter {
         self.shards.list_contents().filter_map(|content| content.get_loss_time()).max()
     }
 
+    /// Returns for how long this client has known of the latest data loss of any shard that has answered it.
+    pub fn measure_data_loss_age(&self) -> Option<Duration> {
+        let contents = self.shards.list_contents().filter(|it| it.get_loss_time().is_some());
+        contents.map(|content| content.get_age()).min()
+    }
+
     /// Returns whether the shard of `revision` is not known to have lost data since it reported it.
     pub fn is_current_revision(&self, revision: Revision) -> bool {
         let (shard_index, revision) = split_revision(revision);
@@ -199,7 +205,7 @@ impl Arbiter {
                     stored = self.compare_and_swap(name, *revision, value).await?;
                 }
                 Some(other) if other.value.descriptor.id != *id => {
-                    self.delete_superseded_record(name, other).await?;
+                    self.delete_superseded_record(name, other, &record.descriptor).await?;
                     stored = self.get_record(name).await?;
                 }
                 Some(other) => stored = self.compare_and_swap(name, other.revision, record).await?,
@@ -208,14 +214,16 @@ impl Arbiter {
         Ok(stored)
     }
 
-    /// Deletes the given record of `name`, unless it has changed, for another match of that name. An ended match was removed
-    /// before that one started. Any other may still run, and return once the name is free.
+    /// Deletes the given record of `name`, unless it has changed, for the match `successor` of that name. An ended
+    /// match that is known to be earlier was removed before that one started. Any other may return once the name is
+    /// free.
     pub(crate) async fn delete_superseded_record(
         &self,
         name: &str,
         Versioned { value, revision }: &Versioned<MatchRecord>,
+        successor: &MatchDescriptor,
     ) -> Result<(), ArbiterError> {
-        if value.end.is_some() {
+        if value.end.is_some() && successor.is_started_after(&value.descriptor) {
             return self
                 .write_tombstone(name, value.descriptor.id, *revision, Duration::ZERO)
                 .await

@@ -3,7 +3,7 @@
 //! A tombstone is written in one transaction with the delete, in the same shard. It rolls back with that
 //! shard and it expires, so its absence proves nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::{join_all, try_join_all};
@@ -12,7 +12,7 @@ use understudy_protocol::ids::{MatchId, Revision};
 use understudy_protocol::records::{
     HostIdentity, HostRecord, MatchDescriptor, MatchRecord, StoredRecord,
 };
-use understudy_protocol::time::WallTime;
+use understudy_protocol::time::{HostTime, WallTime};
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
@@ -23,6 +23,8 @@ use crate::store::{Call, Queue, create_write};
 
 /// The least time for which the tombstone of a match is kept.
 const MIN_TOMBSTONE_LIFETIME: Duration = Duration::from_hours(2);
+
+const SAMPLE_INTERVAL: Duration = Duration::from_mins(5);
 
 /// After this time, a record that a data loss has deleted counts as removed for callers that have no replica.
 const MAX_UNPROVEN_DURATION: Duration = Duration::from_hours(24);
@@ -45,7 +47,56 @@ pub(crate) fn format_tombstone_key(id: MatchId) -> String {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct HostTombstone {
-    removed_at: WallTime,
+    /// See [`HostRemoval::revision`]. That of the key itself changes with each data loss.
+    #[serde(default)]
+    revision: Revision,
+}
+
+/// What the tombstone of a host says.
+#[derive(Debug, Clone, Copy)]
+pub struct HostRemoval {
+    /// The revision of shard 0 before the removal. Only a later registration of the host has a higher one.
+    pub revision: Revision,
+    /// Whether shard 0 has lost data since, perhaps with such a registration.
+    pub predates_loss: bool,
+}
+
+/// Deletes the expired tombstones of matches, in 256 buckets.
+///
+/// The expiry is by the clock of another host, so a tombstone must also have existed for [`MIN_TOMBSTONE_LIFETIME`]
+/// by the monotonic clock of this one.
+pub struct TombstoneSweeper {
+    arbiter: Arbiter,
+    /// The revisions of all shards at intervals of [`SAMPLE_INTERVAL`]. At most the first is older than that lifetime.
+    samples: VecDeque<(HostTime, Vec<Revision>)>,
+}
+
+impl TombstoneSweeper {
+    /// Creates a sweeper that has no samples.
+    pub fn new(arbiter: Arbiter) -> Self {
+        Self { arbiter, samples: VecDeque::new() }
+    }
+
+    /// Notes the present revisions, if a sample is due.
+    pub fn sample_revisions(&mut self, now: HostTime) {
+        if self.samples.back().is_none_or(|(time, _)| now - *time >= SAMPLE_INTERVAL) {
+            let shard_indexes = 0..self.arbiter.count_shards();
+            let revisions =
+                shard_indexes.map(|it| split_revision(self.arbiter.get_shard_revision(it)).1);
+            self.samples.push_back((now, revisions.collect()));
+        }
+        while self.samples.get(1).is_some_and(|(time, _)| now - *time >= MIN_TOMBSTONE_LIFETIME) {
+            self.samples.pop_front();
+        }
+    }
+
+    /// Sweeps the matches whose identifiers begin with the byte `bucket`.
+    pub async fn sweep_bucket(&self, bucket: u8, now: HostTime) -> Result<(), ArbiterError> {
+        match self.samples.front().filter(|(time, _)| now - *time >= MIN_TOMBSTONE_LIFETIME) {
+            Some((_, max_revisions)) => self.arbiter.sweep_tombstones(bucket, max_revisions).await,
+            None => Ok(()),
+        }
+    }
 }
 
 impl StoredRecord for HostTombstone {
@@ -147,7 +198,14 @@ impl Arbiter {
         let is_recent = |time: WallTime| {
             Duration::from_nanos(read_wall_time().0.abs_diff(time.0)) <= MAX_UNPROVEN_DURATION
         };
-        self.find_data_loss_time().is_some_and(is_recent) || !self.has_complete_records()
+        // The time is that of another host. A client that has seen the recovery measures the age itself.
+        let is_recovery_recent = self
+            .shards
+            .list_contents()
+            .any(|it| it.has_recovery() && it.get_age() <= MAX_UNPROVEN_DURATION);
+        self.find_data_loss_time().is_some_and(is_recent)
+            || is_recovery_recent
+            || !self.has_complete_records()
     }
 
     /// Returns whether the match `id`, whose record a preceding read has not found, was removed. `false` means
@@ -164,9 +222,13 @@ impl Arbiter {
         }
     }
 
-    /// Deletes the expired tombstones of the matches whose identifiers begin with the byte `bucket`.
-    pub async fn sweep_tombstones(&self, bucket: u8) -> Result<(), ArbiterError> {
-        let sweep_shard = async |shard_index| {
+    /// Deletes the expired tombstones of `bucket`, in each shard up to its element of `max_revisions`.
+    async fn sweep_tombstones(
+        &self,
+        bucket: u8,
+        max_revisions: &[Revision],
+    ) -> Result<(), ArbiterError> {
+        let sweep_shard = async |shard_index: u8| {
             let store = self.shards.get_store(Call::new(Queue::Background), shard_index).await?;
             store.yield_to_claims().await;
             let start = MatchTombstone::format_key(&format!("{bucket:02x}"));
@@ -176,7 +238,8 @@ impl Arbiter {
                 store.scan_keys(Scan { end: format!("{start}g"), start, selection }).await?.entries;
             let now = read_wall_time();
             entries.retain(|it| {
-                decode_entry::<MatchTombstone>(it).is_ok_and(|it| it.value.expires_at < now)
+                it.revision <= max_revisions[usize::from(shard_index)]
+                    && decode_entry::<MatchTombstone>(it).is_ok_and(|it| it.value.expires_at < now)
             });
             for chunk in entries.chunks(256) {
                 let deletes = chunk.iter().map(|entry| {
@@ -189,7 +252,7 @@ impl Arbiter {
             }
             Ok(())
         };
-        join_all((0..self.count_shards()).map(sweep_shard)).await.into_iter().collect()
+        join_all((0..max_revisions.len() as u8).map(sweep_shard)).await.into_iter().collect()
     }
 
     /// Removes the host `name` if its record has the revision `expected`, where 0 means absent. Returns whether
@@ -203,7 +266,7 @@ impl Arbiter {
         let call = self.start_call(Queue::Background).await;
         loop {
             let mut delete = create_write(&key, Some(expected), root.get_observed_revision(), None);
-            let value = HostTombstone { removed_at: read_wall_time() }.encode_record();
+            let value = HostTombstone { revision: root.get_observed_revision() }.encode_record();
             delete.writes.push(Write::Put { key: HostTombstone::format_key(name), value });
             match root.execute_transaction(call, delete).await? {
                 Outcome::Read(None) => expected = Revision(0),
@@ -234,22 +297,25 @@ impl Arbiter {
         Ok(tombstone.is_some_and(|entry| !entry.predates_loss))
     }
 
-    /// Returns the hosts for which [`Self::has_host_tombstone`] holds and that have not registered again, each
-    /// with the time of its removal.
-    pub async fn list_removed_hosts(&self) -> Result<BTreeMap<String, WallTime>, ArbiterError> {
-        let mut removal_times = BTreeMap::new();
-        for (name, tombstone) in
+    /// Returns the hosts that have a tombstone for which `is_selected` holds, and no record.
+    pub async fn list_removed_hosts(
+        &self,
+        is_selected: impl Fn(&str, HostRemoval) -> bool,
+    ) -> Result<BTreeSet<String>, ArbiterError> {
+        let mut names = BTreeSet::new();
+        for (name, Versioned { value, revision }) in
             self.list_records::<HostTombstone>(ListOptions::default()).await?.records
         {
-            if !self.predates_data_loss(tombstone.revision) {
-                removal_times.insert(name, tombstone.value.removed_at);
+            let predates_loss = self.predates_data_loss(revision);
+            if is_selected(&name, HostRemoval { revision: value.revision, predates_loss }) {
+                names.insert(name);
             }
         }
-        if !removal_times.is_empty() {
+        if !names.is_empty() {
             let hosts = self.list_records::<HostRecord>(ListOptions::default()).await?.records;
-            hosts.iter().for_each(|(name, _)| _ = removal_times.remove(name));
+            hosts.iter().for_each(|(name, _)| _ = names.remove(name));
         }
-        Ok(removal_times)
+        Ok(names)
     }
 }
 
@@ -281,8 +347,19 @@ mod tests {
             let put = Transaction::create_put(&format_tombstone_key(MatchId(*id)), value.clone());
             arbiter.shards.root.execute_transaction(Call::new(Queue::Claims), put).await.unwrap();
         }
-        arbiter.sweep_tombstones(0x0a).await.unwrap();
-        for (id, _, is_kept) in tombstones {
+        let (mut sweeper, now) =
+            (TombstoneSweeper::new(arbiter.clone()), HostTime(0) + MIN_TOMBSTONE_LIFETIME);
+        sweeper.sample_revisions(HostTime(0));
+        sweeper.sweep_bucket(0x0a, HostTime(now.0 - 1)).await.unwrap();
+        assert!(arbiter.has_tombstone(0, MatchId(tombstones[0].0)).await.unwrap());
+
+        // A host whose clock is behind writes one that has expired already.
+        let late = (0x0a01 << 48, tombstones[0].1.clone(), true);
+        let put = Transaction::create_put(&format_tombstone_key(MatchId(late.0)), late.1.clone());
+        arbiter.shards.root.execute_transaction(Call::new(Queue::Claims), put).await.unwrap();
+        sweeper.sample_revisions(now);
+        sweeper.sweep_bucket(0x0a, now).await.unwrap();
+        for (id, _, is_kept) in tombstones.into_iter().chain([late]) {
             assert_eq!(arbiter.has_tombstone(0, MatchId(id)).await.unwrap(), is_kept, "{id:x}");
         }
     }

@@ -91,6 +91,7 @@ impl Match {
             created_at: WallTime(0),
             arbiter_shard: 0,
             copy_count: None,
+            start_revision: Default::default(),
             destinations: Vec::new(),
         };
         let route = Route {

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
@@ -378,7 +378,7 @@ impl<F: Fleet> Keeper<F> {
 
     /// Frees the slot once the match cannot run any more. The record of one that has failed stays, with its output.
     async fn finish_match(&self, name: &str) -> Result<(), StoreError> {
-        let arbiter = &self.store.advisory_arbiter;
+        let (arbiter, started_at) = (&self.store.advisory_arbiter, Instant::now());
         loop {
             let current = self.store.read_stored_lifecycle(name).await?;
             let Lifecycle { phase: Phase::Shutdown, slot: Some(_), origin: Some(origin), .. } =
@@ -394,11 +394,11 @@ impl<F: Fleet> Keeper<F> {
                         arbiter.commit_transaction(transaction).await?;
                     }
                 }
-                // A later plan frees the slot.
                 Some(summary)
-                    if current.value.is_stop_pending(read_wall_time()) && !is_over(&summary) =>
+                    if current.value.is_stop_pending(started_at.elapsed())
+                        && !is_over(&summary) =>
                 {
-                    return Ok(());
+                    sleep(PLAN_INTERVAL).await;
                 }
                 Some(summary) if summary.ended_at.is_none() || current.value.is_retired => {
                     match self.fleet.stop_match(&summary, current.value.is_retired).await {
@@ -493,7 +493,7 @@ impl MatchStore {
             {
                 lifecycle.slot = lifecycle.origin.as_ref().map(|it| it.format_slot_name(name));
                 (lifecycle.phase, lifecycle.ready_at) = (Phase::Shutdown, None);
-                lifecycle.stop_deadline = Some((SystemTime::now() + timeout).into());
+                lifecycle.stop_timeout = Some(timeout);
             }
             Ok::<_, StoreError>(())
         };

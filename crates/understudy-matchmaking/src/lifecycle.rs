@@ -1,6 +1,7 @@
 //! The lifecycle of one match, and the rules for its changes. It does no I/O.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::MAX_RECORD_BYTES;
@@ -60,9 +61,9 @@ pub struct Lifecycle {
     /// When the match became ready, while it has a slot.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) ready_at: Option<WallTime>,
-    /// The end of the timeout of a stop that has shut the match down in its pool.
+    /// The timeout of a stop that has shut the match down in its pool. Each keeper measures it on its own clock.
     #[serde(skip_serializing_if = "is_default")]
-    pub(crate) stop_deadline: Option<WallTime>,
+    pub(crate) stop_timeout: Option<Duration>,
     /// Whether the pool has shut the match down unused, and so removes it with its results.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) is_retired: bool,
@@ -171,8 +172,9 @@ impl Lifecycle {
     }
 
     /// Returns whether the SDK server or a request is stopping the match, with a timeout that its pool must not shorten.
-    pub(crate) fn is_stop_pending(&self, now: WallTime) -> bool {
-        self.is_exiting || self.stop_deadline.is_some_and(|deadline| now < deadline)
+    /// The caller has known of the shutdown for `elapsed`.
+    pub(crate) fn is_stop_pending(&self, elapsed: Duration) -> bool {
+        self.is_exiting || self.stop_timeout.is_some_and(|timeout| elapsed < timeout)
     }
 
     pub(crate) fn is_starting_in_pool(&self) -> bool {

@@ -1,10 +1,11 @@
 //! An agent's copy of the scoped tokens, and its exchange with the arbiter.
 
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use understudy_arbiter::Arbiter;
+use understudy_arbiter::{Arbiter, read_host_time};
 use understudy_operator::api::{ApiError, TokenScope};
+use understudy_protocol::time::HostTime;
 
 use crate::error::StoreError;
 use crate::store::{read_or_default, read_wall_time};
@@ -18,7 +19,7 @@ pub const TOKEN_LEASE: Duration = Duration::from_secs(1);
 pub struct TokenStore {
     arbiter: Arbiter,
     /// The table, and the start of the latest read that it includes.
-    known: Mutex<(TokenTable, Option<Instant>)>,
+    known: Mutex<(TokenTable, Option<HostTime>)>,
     /// Admits one renewal of the lease at a time.
     renewal_lock: tokio::sync::Mutex<()>,
 }
@@ -42,12 +43,13 @@ impl TokenStore {
 
     /// Returns the scope of `token`, if it is valid.
     pub async fn find_scope(&self, token: &str) -> Result<Option<TokenScope>, StoreError> {
-        let requested_at = Instant::now();
+        let requested_at = read_host_time();
         let has_lease =
             || self.known.lock().unwrap().1.is_some_and(|it| it + TOKEN_LEASE > requested_at);
         if !has_lease() {
-            let deadline = requested_at + understudy_arbiter::CALL_TIMEOUT;
-            let _guard = tokio::time::timeout_at(deadline.into(), self.renewal_lock.lock()).await;
+            let _guard =
+                tokio::time::timeout(understudy_arbiter::CALL_TIMEOUT, self.renewal_lock.lock())
+                    .await;
             if !has_lease() {
                 self.synchronize_table().await?;
             }
@@ -79,7 +81,7 @@ impl TokenStore {
         change: impl Fn(&mut TokenTable) -> Result<R, StoreError>,
     ) -> Result<R, StoreError> {
         loop {
-            let started_at = Instant::now();
+            let started_at = read_host_time();
             let stored = read_or_default::<TokenTable>(&self.arbiter, "").await?;
             let mut next = stored.value.clone();
             {

@@ -355,6 +355,7 @@ impl World {
             request_hash: String::new(),
             memory_request_bytes: self.matches[match_index].plan.memory_bytes,
             copy_count: Some(self.matches[match_index].plan.copies.get_member_count() as u8),
+            start_revision: Default::default(),
             is_recorded: false,
             is_pinned: false,
             created_at: wall_time,

@@ -345,6 +345,7 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         created_at: (SystemTime::now() - age).into(),
         arbiter_shard: 0,
         copy_count: None,
+        start_revision: Default::default(),
         destinations: Vec::new(),
     };
     let causes = [ReconfigurationCause::Start, ReconfigurationCause::PrimaryLost];

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use understudy_arbiter::{Arbiter, ArbiterError, Recovery};
+use understudy_arbiter::{Arbiter, ArbiterError, HostRemoval, Recovery, TombstoneSweeper};
 use understudy_protocol::compatibility::predates_quorum;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::MatchRecord;
@@ -17,6 +17,7 @@ use understudy_results::{MatchCopy, list_holders};
 use super::ApiState;
 use super::error::ApiResult;
 use super::saved_records::save_running_records;
+use crate::clock::read_host_time;
 use crate::results::SavedRecord;
 use crate::sdk_mirror::restore_final_report;
 
@@ -74,13 +75,15 @@ pub async fn run_recoveries(state: Arc<ApiState>) {
 }
 
 async fn sweep_tombstones(state: &ApiState) {
-    let mut bucket = fastrand::u8(..);
+    let (mut sweeper, mut bucket) =
+        (TombstoneSweeper::new(state.arbiter.clone()), fastrand::u8(..));
     loop {
         sleep(SWEEP_INTERVAL).await;
         forget_removed_hosts(state).await;
         bucket = bucket.wrapping_add(1);
+        sweeper.sample_revisions(read_host_time());
         if state.is_first_agent_of_class()
-            && let Err(error) = state.arbiter.sweep_tombstones(bucket).await
+            && let Err(error) = sweeper.sweep_bucket(bucket, read_host_time()).await
         {
             tracing::debug!(%error, bucket, "cannot delete expired tombstones");
         }
@@ -141,7 +144,10 @@ async fn report_matches(
     let (node, shard_index) = (&state.node, recovery.get_shard_index());
     let (mut names, mut unreporting_names) =
         (BTreeSet::from([state.host_name.clone()]), BTreeSet::new());
+    let mut record_revisions = HashMap::new();
     for host in node.get_membership().list_hosts() {
+        let revision = node.get_membership().find_record_revision(host.record.identity.agent);
+        record_revisions.extend(revision.map(|it| (host.record.identity.name.clone(), it)));
         let is_reporting = !predates_quorum(&host.record.compatibility_class);
         let set = if is_reporting { &mut names } else { &mut unreporting_names };
         set.insert(host.record.identity.name);
@@ -156,11 +162,20 @@ async fn report_matches(
     node.get_membership().renew_registration();
     let restore_shard = async {
         // This agent learns of a removal only at its next complete listing of the hosts.
-        if shard_index != 0
-            && let Ok(removal_times) = arbiter.list_removed_hosts().await
-        {
-            names.retain(|name| !removal_times.contains_key(name));
-        }
+        let is_final = |name: &str, removal: HostRemoval| {
+            (shard_index != 0 && !removal.predates_loss)
+                || record_revisions.get(name).is_some_and(|it| *it <= removal.revision)
+        };
+        let mut backoff = Backoff::new();
+        let removed_names = loop {
+            match arbiter.list_removed_hosts(is_final).await {
+                // An added shard recovers also while shard 0 is down.
+                Err(_) if shard_index == 0 => backoff.wait_for_retry().await,
+                result => break result.unwrap_or_default(),
+            }
+        };
+        names.retain(|name| !removed_names.contains(name));
+        state.roster_names.lock().retain(|name| !removed_names.contains(name));
         retry_step("join the recovery of the arbiter", || async {
             recovery.add_hosts(&names, &unreporting_names).await?;
             arbiter.restore_shard_identity(shard_index).await?;

@@ -14,8 +14,8 @@ use understudy_results::MatchCopy;
 
 use super::ApiState;
 use super::error::ApiResult;
-use crate::clock::read_wall_time;
 use crate::disk::FILE_TIMEOUT;
+use crate::expiry::is_data_loss_recent;
 use crate::results::SavedRecord;
 use crate::sdk_mirror::{extract_report, restore_final_report};
 
@@ -103,15 +103,14 @@ impl ApiState {
     /// Returns whether the match of `record`, which is in `copy` and not in the arbiter, may have expired together
     /// with its tombstone.
     async fn may_have_expired(&self, copy: &Arc<MatchCopy>, record: &MatchRecord) -> bool {
-        if record.end.is_some() {
-            return self.expiry.is_older_than_retention(record);
-        }
         let retention = self.expiry.get_retention(record, []);
+        if record.end.is_some() {
+            return self.expiry.is_older_than_retention(record)
+                && (self.expiry.is_past_retention(record, [])
+                    || self.is_copy_older_than(copy, retention).await);
+        }
         if self.arbiter.has_complete_records()
-            && self
-                .arbiter
-                .find_data_loss_time()
-                .is_some_and(|it| read_wall_time() - it >= retention)
+            && is_data_loss_recent(&self.arbiter, retention) == Some(false)
         {
             return true;
         }
@@ -122,6 +121,11 @@ impl ApiState {
         // A running agent may have left the match. A lost match is kept until its loss is recorded.
         let max_age =
             if record.list_members().any(is_running) { retention } else { MAX_OFFERED_AGE };
+        self.is_copy_older_than(copy, max_age).await
+    }
+
+    /// Returns whether no file of `copy` has changed for `max_age`, by the clock of this host.
+    async fn is_copy_older_than(&self, copy: &Arc<MatchCopy>, max_age: Duration) -> bool {
         let age =
             self.node.get_results().run_operation(copy, FILE_TIMEOUT, |copy, _| copy.measure_age());
         age.await.is_ok_and(|age| age.is_none_or(|age| age >= max_age))
@@ -178,7 +182,7 @@ impl ApiState {
                     return Ok(Some(stored.clone()));
                 }
                 // Only a removal frees the name of an ended match.
-                record.end.is_some() && stored.value.descriptor.created_at > descriptor.created_at
+                record.end.is_some() && stored.value.descriptor.is_started_after(descriptor)
             }
             _ if !is_stored && self.may_have_expired(copy, record).await => return Ok(None),
             (_, Some(revision)) => {

@@ -436,6 +436,7 @@ async fn start_locally(
         arbiter_shard: choose_arbiter_shard(state),
         destinations: request.destinations.clone(),
         copy_count: request.resolve_copy_count(state.node.get_default_copy_count()),
+        start_revision: state.arbiter.get_observed_revision(),
     };
     let error = match state
         .node

@@ -4,7 +4,7 @@ mod heartbeats;
 pub(crate) mod host_check;
 pub(crate) mod host_name;
 pub(crate) mod probe;
-mod registry;
+pub(crate) mod registry;
 mod shared;
 
 use std::net::UdpSocket;
@@ -22,7 +22,7 @@ use understudy_core::placement::{
 };
 use understudy_network::link::LinkPool;
 use understudy_protocol::heartbeat::PlayerReport;
-use understudy_protocol::ids::AgentId;
+use understudy_protocol::ids::{AgentId, Revision};
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
 use understudy_protocol::replication::CpuPressure;
 use understudy_protocol::time::HostTime;
@@ -128,6 +128,7 @@ impl Membership {
             placement: Mutex::new(Placement::new(now, Arc::new(record), seed)),
             faults: parking_lot::Mutex::default(),
             isolated_agents: parking_lot::Mutex::default(),
+            record_revisions: parking_lot::Mutex::default(),
             link_pool,
             record_changed: Notify::new(),
             registration_lost: Notify::new(),
@@ -322,6 +323,11 @@ impl Membership {
     /// Returns the latest known registration of `agent`.
     pub fn find_host(&self, agent: AgentId) -> Option<HostRecord> {
         self.work.shared.lock_placement().find_host(agent)
+    }
+
+    /// Returns the revision of the host record of `agent`, unless only its heartbeats have introduced it.
+    pub fn find_record_revision(&self, agent: AgentId) -> Option<Revision> {
+        self.work.shared.record_revisions.lock().get(&agent).copied()
     }
 
     /// Returns the registration of the host `name`, if it is this one or its heartbeats arrive.

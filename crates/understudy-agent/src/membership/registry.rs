@@ -41,7 +41,7 @@ fn add_jitter(interval: Duration) -> Duration {
 }
 
 /// Repeats `call` while the arbiter is unavailable, for up to `JOIN_TIMEOUT`.
-pub(super) async fn retry_join_call<T, F: Future<Output = Result<T, ArbiterError>>>(
+pub(crate) async fn retry_join_call<T, F: Future<Output = Result<T, ArbiterError>>>(
     call: impl Fn() -> F,
 ) -> Result<T, ArbiterError> {
     let mut backoff = JoinBackoff::new();
@@ -250,14 +250,19 @@ impl HostListFollower {
         if self.should_keep_hosts() {
             return Ok(());
         }
-        let is_current =
-            |(_, record): &(_, Versioned<_>)| !self.arbiter.predates_data_loss(record.revision);
-        let records: Vec<_> = list
-            .records
-            .into_iter()
-            .filter(is_current)
-            .map(|(_, record)| Arc::new(record.value))
-            .collect();
+        let mut records = Vec::new();
+        {
+            let mut revisions = self.shared.record_revisions.lock();
+            if self.listed_revision.is_none() {
+                revisions.clear();
+            }
+            for (_, Versioned { value, revision }) in list.records {
+                if !self.arbiter.predates_data_loss(revision) {
+                    revisions.insert(value.identity.agent, revision);
+                    records.push(Arc::new(value));
+                }
+            }
+        }
         if self.listed_revision.replace(list.revision).is_some() {
             self.shared.lock_placement().update_hosts(read_host_time(), records);
         } else {

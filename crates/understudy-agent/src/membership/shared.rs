@@ -1,6 +1,6 @@
 //! The detector and the placement state of a host, behind their locks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, MutexGuard};
 
@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use understudy_core::detector::Detector;
 use understudy_core::placement::Placement;
 use understudy_network::link::LinkPool;
-use understudy_protocol::ids::AgentId;
+use understudy_protocol::ids::{AgentId, Revision};
 
 use crate::clock::read_host_time;
 
@@ -31,6 +31,8 @@ pub(super) struct Shared {
     pub faults: parking_lot::Mutex<BTreeMap<FaultSource, String>>,
     /// A copy of `Placement::list_isolated_agents`, which shards read without waiting for `placement`.
     pub isolated_agents: parking_lot::Mutex<BTreeMap<AgentId, u16>>,
+    /// The revision at which the record of each registered agent was last read.
+    pub record_revisions: parking_lot::Mutex<HashMap<AgentId, Revision>>,
     pub link_pool: LinkPool,
     /// Requests a write of the host record.
     pub record_changed: Notify,

@@ -58,6 +58,7 @@ impl SavedRecord {
             }
             record.descriptor.copy_count =
                 stored.descriptor.copy_count.or(saved.descriptor.copy_count);
+            record.descriptor.start_revision = saved.descriptor.start_revision;
             record.undecided_count = stored.undecided_count.max(saved.undecided_count);
         }
         record
@@ -100,6 +101,7 @@ mod tests {
                 has_gap: false,
             };
             record.descriptor.copy_count = has_new_fields.then_some(3);
+            record.descriptor.start_revision = Revision(has_new_fields.into());
             record.end = Some(MatchEnd {
                 final_state: has_new_fields.then(Default::default),
                 copy_hosts: copy_hosts.iter().map(|name| name.to_string()).collect(),

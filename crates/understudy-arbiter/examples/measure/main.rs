@@ -86,6 +86,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         created_at: WallTime::default(),
         arbiter_shard: 0,
         copy_count: None,
+        start_revision: Default::default(),
         destinations: Vec::new(),
     };
     MatchRecord {

@@ -3,14 +3,14 @@
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
-use understudy_protocol::time::WallTime;
 
 use super::{COMPLETION_KEY, Content, ContentRecord, ContentTracker};
 use crate::backend::Backend;
+use crate::clock::read_host_time;
 use crate::guard::CONTENT_KEY;
 use crate::request::{
     Batch, BatchResult, Outcome, Rejection, Scan, ScanResult, Selection, Transaction,
@@ -80,14 +80,14 @@ impl GuardedBackend {
         loop {
             let content = self.tracker.get_content();
             if let Some(content) = content.clone() {
-                let sent_at = WallTime::from(SystemTime::now());
+                let sent_at = read_host_time();
                 let reached_revision = content.store_revision.load(Ordering::Acquire);
                 // The comparison also finds the loss of writes after the witness, unless the store has caught up.
                 if let Some((revision, result)) = request(content.clone()).await?
                     && revision.0 >= reached_revision
                 {
                     content.store_revision.fetch_max(revision.0, Ordering::AcqRel);
-                    content.contact.lock().unwrap().record_answer(sent_at);
+                    self.tracker.record_answer(&content, sent_at);
                     return Ok((content, result));
                 }
                 if self.is_content_intact(&content, reached_revision).await {
@@ -119,8 +119,12 @@ impl GuardedBackend {
             self.backend.forget_history();
         }
         let mut content = self.settle_content(failed.map(Content::get_observed_revision)).await?;
-        content.earlier_answer_times =
-            failed.and_then(|it| it.contact.lock().unwrap().get_answer_times());
+        if let Some(failed) = failed {
+            let (now, has_lost_write) = (read_host_time(), self.is_witness_lost(failed).await);
+            let contact = failed.contact.lock().unwrap();
+            content.earlier_contact =
+                contact.summarize_contact(failed.record.base_revision, has_lost_write, now);
+        }
         content.earlier_loss_revision =
             failed.filter(|it| it.get_loss_time().is_some()).map(Content::get_loss_revision);
         if content.get_loss_time().is_some()
@@ -148,6 +152,16 @@ impl GuardedBackend {
             tracker.changes.send_replace(());
         }
         Ok(())
+    }
+
+    /// Returns whether the store is known to lack the latest witness that this client has written in `content`.
+    async fn is_witness_lost(&self, Content { guard, .. }: &Content) -> bool {
+        let Some(key) = &guard.witness_key else { return false };
+        let revision = match self.execute_unguarded(Transaction::create_logged_read(key)).await {
+            Ok((Outcome::Read(entry), _)) => entry.map_or(Revision(0), |it| it.revision),
+            _ => return false,
+        };
+        revision < guard.get_witness_revision()
     }
 
     /// Returns the stored content. Unless it has begun with a data loss after `failed_revision`, it is

@@ -23,9 +23,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
-use understudy_protocol::time::WallTime;
+use understudy_protocol::time::{HostTime, WallTime};
 
-use self::contact::Contact;
+pub(crate) use self::contact::ContactSummary;
+use self::contact::{Answer, Contact};
 pub(crate) use self::guarded_backend::GuardedBackend;
 use crate::guard::{CONTENT_KEY, ClientIdentity, Guard, WITNESS_KEY_PREFIX};
 use crate::request::{Condition, Entry};
@@ -80,8 +81,8 @@ pub(crate) struct Content {
     store_revision: AtomicU64,
     loaded_at: Instant,
     contact: Mutex<Contact>,
-    /// The start and the end of the contact with the content that this client has used before.
-    earlier_answer_times: Option<(WallTime, WallTime)>,
+    /// The contact with the content that this client has used before.
+    earlier_contact: Option<ContactSummary>,
     /// The loss revision of that content, if it began with a data loss.
     earlier_loss_revision: Option<Revision>,
     /// The marker, and when this client learned of it, unless that was before its first request.
@@ -104,16 +105,16 @@ impl Content {
             store_revision: AtomicU64::new(stored.revision.0),
             loaded_at: Instant::now(),
             contact: Mutex::default(),
-            earlier_answer_times: None,
+            earlier_contact: None,
             earlier_loss_revision: None,
             completion: OnceLock::new(),
             pending_work: Mutex::default(),
         }
     }
 
-    /// Returns when the lost content first and last answered this client.
-    pub(crate) fn get_earlier_answer_times(&self) -> Option<(WallTime, WallTime)> {
-        self.earlier_answer_times
+    /// Returns the contact with the lost content, if that has answered this client.
+    pub(crate) fn get_earlier_contact(&self) -> Option<ContactSummary> {
+        self.earlier_contact
     }
 
     /// Returns the loss revision of the lost content, if that began with a data loss too.
@@ -217,11 +218,33 @@ pub(crate) struct ContentTracker {
     update_lock: tokio::sync::Mutex<()>,
     /// Notified after each replacement. The shards of a client share it.
     changes: watch::Sender<()>,
+    /// That of shard 0, unless this is.
+    root: Option<Arc<Self>>,
 }
 
 impl ContentTracker {
     pub(crate) fn new(identity: Option<ClientIdentity>, changes: watch::Sender<()>) -> Self {
-        Self { identity, current: RwLock::default(), update_lock: Default::default(), changes }
+        Self {
+            identity,
+            current: RwLock::default(),
+            update_lock: Default::default(),
+            changes,
+            root: None,
+        }
+    }
+
+    /// Returns the tracker of a further shard of the client whose shard 0 has this one.
+    pub(crate) fn create_shard_tracker(self: &Arc<Self>) -> Self {
+        Self { root: Some(self.clone()), ..Self::new(self.identity.clone(), self.changes.clone()) }
+    }
+
+    /// Notes that `content` has answered a request of `sent_at`.
+    fn record_answer(&self, content: &Content, sent_at: HostTime) {
+        let revision = content.get_observed_revision();
+        let root_revision = self.root.as_ref().map_or(revision, |root| {
+            root.get_content().map_or(Revision(0), |it| it.get_observed_revision())
+        });
+        content.contact.lock().unwrap().record_answer(Answer { sent_at, revision, root_revision });
     }
 
     pub(crate) fn get_identity(&self) -> Option<&ClientIdentity> {

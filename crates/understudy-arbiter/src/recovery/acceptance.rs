@@ -12,10 +12,6 @@ use crate::error::ArbiterError;
 use crate::shards::split_revision;
 use crate::store::{Call, Queue};
 
-/// A host whose last answer before a loss precedes that of another by more than this was cut off. An agent gets
-/// an answer every 0.5 s, and the rest covers the difference between two clocks.
-const MAX_ANSWER_LAG: Duration = Duration::from_secs(2);
-
 const NO_MEMBER_REASON: &str =
     "the arbiter has lost data, and no member has reported the match since";
 const REPLACED_MEMBER_REASON: &str =
@@ -177,8 +173,7 @@ impl Arbiter {
     ) -> Result<Option<bool>, ArbiterError> {
         let shard_index = stored.value.descriptor.arbiter_shard;
         let store = self.shards.get_store(Call::new(Queue::Reads), shard_index).await?;
-        let (reports, (roster, _), removal_times) =
-            tokio::try_join!(read_reports(&store), read_roster(&store), self.list_removed_hosts())?;
+        let (reports, (roster, _)) = tokio::try_join!(read_reports(&store), read_roster(&store))?;
         let running_names = running_members.iter().map(|member| &member.host.name);
         // Earlier releases give no evidence, and trust each member.
         if running_names.clone().any(|name| roster.unreporting_names.contains(name)) {
@@ -191,27 +186,25 @@ impl Arbiter {
             .filter_map(|name| reports.get(name))
             .filter(|report| report.earlier_loss_revision.is_none_or(|it| offered_revision > it));
         // A replaced member reads its record once it stops hearing the others, so a later record is not much older.
-        let answered_at = member_reports.filter_map(|report| report.last_answer_at).max();
-        let is_near_or_later = |time| answered_at.is_none_or(|it| it - time <= MAX_ANSWER_LAG);
-        let removed_names =
-            removal_times.iter().filter(|it| is_near_or_later(*it.1)).map(|it| it.0);
+        let contacts = member_reports.filter_map(|report| report.contact);
+        let Some(member_contact) = contacts.max_by_key(|it| it.last_revision) else {
+            return Ok(Some(false));
+        };
+        let removed_names = self
+            .list_removed_hosts(|_, removal| removal.revision >= member_contact.root_revision)
+            .await?;
         let member_names = stored.value.list_members().map(|member| &member.host.name);
         // An agent that has started since may have an empty disk, or its predecessor may not have saved the record.
         let may_have_forgotten = |name: &&String| {
-            reports
-                .get(*name)
-                .and_then(|it| it.first_answer_at)
-                .is_none_or(|it| Some(it) > answered_at)
+            let contact = reports.get(*name).and_then(|report| report.contact);
+            contact
+                .is_none_or(|it| it != member_contact && !it.begins_before_end_of(&member_contact))
         };
-        let names = roster.names.iter().chain(member_names).chain(removed_names);
+        let names = roster.names.iter().chain(member_names).chain(&removed_names);
         if BTreeSet::from_iter(names.filter(may_have_forgotten)).len() <= 1 {
             return Ok(None);
         }
-        let failed_at = reports.values().filter_map(|report| report.last_answer_at).max();
-        Ok(Some(
-            answered_at
-                .zip(failed_at)
-                .is_some_and(|(answered_at, failed_at)| failed_at - answered_at <= MAX_ANSWER_LAG),
-        ))
+        let mut contacts = reports.values().filter_map(|report| report.contact);
+        Ok(Some(!contacts.any(|it| it.outlasts_contact(&member_contact))))
     }
 }

@@ -20,12 +20,11 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{HostLiveness, HostRecord, StoredRecord};
-use understudy_protocol::time::WallTime;
 
 pub use self::acceptance::{Acceptance, MemberAgents, UncertainMatchPolicy, UnverifiedMatch};
 use self::completeness::get_remaining_wait;
 use crate::client::{Arbiter, decode_entry};
-use crate::content::{COMPLETION_KEY, CompletionRecord, Content};
+use crate::content::{COMPLETION_KEY, CompletionRecord, ContactSummary, Content};
 use crate::error::ArbiterError;
 use crate::guard::CONTENT_KEY;
 use crate::request::{Condition, Outcome, Scan, Selection, Transaction};
@@ -48,11 +47,8 @@ const ROSTER_KEY: &str = "recovery/roster";
 /// Says that a shard has every match of which a host has a replica or results.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 struct Report {
-    /// When the shard first answered this run of the agent in the lost content, if it has.
-    #[serde(default)]
-    first_answer_at: Option<WallTime>,
-    /// When it last did.
-    last_answer_at: Option<WallTime>,
+    /// The contact of this run of the agent with the lost content, if that has answered it.
+    contact: Option<ContactSummary>,
     /// The revision with which the lost content began, if that followed a data loss too.
     #[serde(default)]
     earlier_loss_revision: Option<Revision>,
@@ -95,9 +91,9 @@ impl Arbiter {
     /// Returns the reporting hosts in the roster of the latest recovery of shard 0 that were not removed since.
     pub async fn list_roster_hosts(&self) -> Result<BTreeSet<String>, ArbiterError> {
         // A loss between the two reads then empties the roster, and not the tombstones that excuse its hosts.
-        let removal_times = self.list_removed_hosts().await?;
+        let removed_names = self.list_removed_hosts(|_, removal| !removal.predates_loss).await?;
         let mut names = read_roster(&self.shards.root).await?.0.names;
-        names.retain(|name| !removal_times.contains_key(name));
+        names.retain(|name| !removed_names.contains(name));
         Ok(names)
     }
 
@@ -195,9 +191,8 @@ impl Recovery {
 
     /// Stores that the shard has every match of which the host `name` has a replica or results.
     pub async fn write_report(&self, name: &str) -> Result<(), ArbiterError> {
-        let (first_answer_at, last_answer_at) = self.content.get_earlier_answer_times().unzip();
         let earlier_loss_revision = self.content.get_earlier_loss_revision();
-        let report = Report { first_answer_at, last_answer_at, earlier_loss_revision };
+        let report = Report { contact: self.content.get_earlier_contact(), earlier_loss_revision };
         let put = Transaction::create_put(&Report::format_key(name), report.encode_record());
         self.execute_write(put).await.map(drop)
     }

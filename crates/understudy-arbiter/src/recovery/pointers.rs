@@ -207,10 +207,13 @@ impl Arbiter {
                 if !should_replace_visible_record(&hidden.value, &visible.value) {
                     return match hidden.value.is_active() {
                         true => Ok(()),
-                        false => self.delete_superseded_record(name, &hidden).await,
+                        false => {
+                            self.delete_superseded_record(name, &hidden, &visible.value.descriptor)
+                                .await
+                        }
                     };
                 }
-                self.delete_superseded_record(name, &visible).await?;
+                self.delete_superseded_record(name, &visible, &hidden.value.descriptor).await?;
             }
             shards.release_pointer(create_call(), &key).await?;
         }
@@ -243,7 +246,7 @@ fn should_replace_visible_record(hidden: &MatchRecord, visible: &MatchRecord) ->
     match (hidden.is_active(), visible.is_active()) {
         (true, false) if visible.is_unverified => true,
         (false, true) if hidden.is_unverified => false,
-        _ => hidden.descriptor.created_at > visible.descriptor.created_at,
+        _ => hidden.descriptor.has_priority_over(&visible.descriptor),
     }
 }
 

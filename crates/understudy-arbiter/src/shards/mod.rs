@@ -74,9 +74,11 @@ impl Shards {
     ) -> Result<Self, ArbiterError> {
         let availabilities = std::array::from_fn(|_| Arc::new(Availability::new()));
         let content_changes = watch::Sender::new(());
-        let create_tracker =
-            |_| Arc::new(ContentTracker::new(identity.clone(), content_changes.clone()));
-        let trackers = std::array::from_fn(create_tracker);
+        let root_tracker = Arc::new(ContentTracker::new(identity, content_changes.clone()));
+        let trackers = std::array::from_fn(|shard_index| match shard_index {
+            0 => root_tracker.clone(),
+            _ => Arc::new(root_tracker.create_shard_tracker()),
+        });
         let root =
             Store::connect_store(config, Arc::clone(&availabilities[0]), Arc::clone(&trackers[0]));
         let root = Arc::new(root.await?);

@@ -12,8 +12,8 @@ use understudy_arbiter::{
     UncertainMatchPolicy, Versioned,
 };
 use understudy_local_etcd::LocalEtcd;
-use understudy_protocol::ids::{AgentId, MatchId};
-use understudy_protocol::records::{HostLiveness, MatchRecord};
+use understudy_protocol::ids::{AgentId, MatchId, Revision};
+use understudy_protocol::records::{HostLiveness, MatchDescriptor, MatchRecord};
 use understudy_protocol::time::WallTime;
 use understudy_testing::wait_until_async;
 
@@ -23,12 +23,13 @@ use crate::support::*;
 /// More than a removal log holds.
 const EARLIER_MATCH_COUNT: u64 = 9;
 
-/// A higher `id` is a later match.
+/// A higher `id` is a later match, which a host with a slower clock has started.
 fn create_match(name: &str, id: u64, shard_index: u8) -> MatchRecord {
     let mut record = create_record(1);
     let descriptor = &mut record.descriptor;
     (descriptor.name, descriptor.arbiter_shard) = (name.into(), shard_index);
-    (descriptor.id, descriptor.created_at) = (MatchId(id), WallTime(id));
+    (descriptor.id, descriptor.start_revision) = (MatchId(id), Revision(id));
+    descriptor.created_at = WallTime(u64::MAX - id);
     record
 }
 
@@ -112,6 +113,56 @@ async fn only_the_tombstone_of_a_match_proves_its_removal_across_a_loss() {
         restore_record(&agent, latest.revision, &latest.value).await;
         assert_eq!(read_match(&agent, "duel").await.unwrap().value, latest.value);
     }
+}
+
+#[tokio::test]
+async fn an_ended_match_that_gives_way_is_removed_only_if_the_order_is_proven() {
+    let (mut shards, agent) = start_shards(1).await;
+    let (ordered, mut released) = (create_ended_match("a", 1, 0), create_ended_match("b", 2, 0));
+    released.descriptor.start_revision = Revision(0);
+    let revision = store_match(&agent, &ordered).await.revision;
+    shards[0].replace_data(None).await.unwrap();
+    detect_loss(&agent, 0).await;
+    for (earlier, expected) in [(ordered, true), (released, false)] {
+        let MatchDescriptor { id, name, .. } = &earlier.descriptor;
+        let later = create_ended_match(name, id.0 + 10, 0);
+        for record in [&earlier, &later] {
+            restore_record(&agent, revision, record).await;
+            assert_eq!(read_match(&agent, name).await.unwrap().value, *record);
+        }
+        assert_eq!(retry_call(|| agent.is_removal_proven(*id)).await, expected, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn an_agent_that_has_started_on_the_rolled_back_store_is_no_witness_despite_its_low_revision()
+{
+    let mut shard = start_member().await;
+    let config = shard.get_config();
+    let member = connect_agent(&config, "a").await;
+    let Versioned { value, revision } = store_match(&member, &create_record(1)).await;
+    let backup = back_up_shard(&mut shard).await;
+    for id in 2..20 {
+        store_match(&member, &create_ended_match(&format!("match-{id}"), id, 0)).await;
+    }
+    shard.replace_data(Some(backup.path())).await.unwrap();
+    let restarted = connect_agent(&config, "c").await;
+    store_match(&restarted, &create_ended_match("other", 20, 0)).await;
+
+    let recovery = detect_loss(&member, 0).await;
+    let (names, no_names) = (BTreeSet::from(["a", "b", "c"].map(String::from)), BTreeSet::new());
+    retry_call(|| recovery.add_hosts(&names, &no_names)).await;
+    let liveness = HostLiveness { agent: value.primary.host.agent, load: Default::default() };
+    retry_call(|| member.put_record("a", &liveness)).await;
+    restore_record(&member, revision, &MatchRecord { is_unverified: true, ..value }).await;
+    for (arbiter, name) in [(&member, "a"), (&restarted, "c")] {
+        let recovery = detect_loss(arbiter, 0).await;
+        retry_call(|| recovery.write_report(name)).await;
+    }
+    wait_until_async(async || retry_call(|| recovery.try_complete()).await, TIMEOUT).await;
+    let (stored, policy) = (read_match(&member, "duel").await.unwrap(), UncertainMatchPolicy::Keep);
+    let acceptance = retry_call(|| member.accept_unverified_record(stored.clone(), policy)).await;
+    assert!(matches!(acceptance, Acceptance::Uncertain { .. }), "{acceptance:?}");
 }
 
 #[tokio::test]

@@ -214,6 +214,7 @@ impl Cluster {
             created_at: WallTime(0),
             arbiter_shard: 0,
             copy_count: Some(3),
+            start_revision: Default::default(),
             destinations: Vec::new(),
         };
         let claims = TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 1 };

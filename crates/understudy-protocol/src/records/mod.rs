@@ -52,9 +52,37 @@ struct Envelope<T> {
     value: T,
 }
 
-fn encode_envelope(version: u32, value: impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(&Envelope { version, value })
-        .expect("records contain only string-keyed maps")
+/// The envelope of a [`MatchRecord`]. As a further field of the descriptor, `start_revision` would turn that array
+/// into an object.
+#[derive(Serialize, Deserialize)]
+struct MatchEnvelope<T> {
+    version: u32,
+    value: T,
+    #[serde(default, skip_serializing_if = "positional::is_default")]
+    start_revision: Revision,
+}
+
+/// Parses an envelope, and checks that its version is among `versions`.
+fn decode_envelope<E: DeserializeOwned>(
+    bytes: &[u8],
+    versions: &[u32],
+    get_version: fn(&E) -> u32,
+) -> Result<E, RecordError> {
+    let check_version = |version| match versions.contains(&version) {
+        true => Ok(()),
+        false => Err(RecordError::UnsupportedVersion(version)),
+    };
+    match serde_json::from_slice(bytes) {
+        Ok(envelope) => check_version(get_version(&envelope)).map(|()| envelope),
+        Err(error) => {
+            check_version(serde_json::from_slice::<Envelope<IgnoredAny>>(bytes)?.version)?;
+            Err(error.into())
+        }
+    }
+}
+
+fn encode_envelope(envelope: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&envelope).expect("records contain only string-keyed maps")
 }
 
 /// A value that is stored under `KEY_PREFIX` followed by a match name or a host name.
@@ -80,22 +108,12 @@ pub trait StoredRecord: Serialize + DeserializeOwned {
 
     /// Returns the stored form.
     fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(RECORD_FORMAT_VERSION, self)
+        encode_envelope(Envelope { version: RECORD_FORMAT_VERSION, value: self })
     }
 
     /// Parses the stored form and checks its version.
     fn decode_record(bytes: &[u8]) -> Result<Self, RecordError> {
-        let check_version = |version| match Self::FORMAT_VERSIONS.contains(&version) {
-            true => Ok(()),
-            false => Err(RecordError::UnsupportedVersion(version)),
-        };
-        match serde_json::from_slice(bytes) {
-            Ok(Envelope { version, value }) => check_version(version).map(|()| value),
-            Err(error) => {
-                check_version(serde_json::from_slice::<Envelope<IgnoredAny>>(bytes)?.version)?;
-                Err(error.into())
-            }
-        }
+        Ok(decode_envelope::<Envelope<Self>>(bytes, Self::FORMAT_VERSIONS, |it| it.version)?.value)
     }
 }
 
@@ -127,7 +145,7 @@ pub struct MatchDescriptor {
     pub is_recorded: bool,
     /// Whether the operator chose a host, which exempts the match from rebalancing.
     pub is_pinned: bool,
-    /// When the match was requested.
+    /// When the match was requested, by the clock of the host that has started it.
     pub created_at: WallTime,
     /// The shard of the arbiter that holds the record.
     #[serde(default)]
@@ -138,6 +156,10 @@ pub struct MatchDescriptor {
     /// The number of members that the match aims for, unless it is the default.
     #[serde(default)]
     pub copy_count: Option<u8>,
+    /// The revision of shard 0 at which the name was free, which orders the matches of one name. Earlier releases
+    /// store none, which is 0.
+    #[serde(default)]
+    pub start_revision: Revision,
 }
 
 impl MatchDescriptor {
@@ -357,6 +379,7 @@ impl MatchRecord {
         let mut record = Self { end, ..self.clone() };
         // An agent of release 0.2.0 drops these fields when it adds itself to those hosts.
         record.descriptor.copy_count = claim.descriptor.copy_count;
+        record.descriptor.start_revision = claim.descriptor.start_revision;
         record.primary.host.zone.clone_from(&claim.primary.host.zone);
         record.backup.host.zone.clone_from(&claim.backup.host.zone);
         record == *claim
@@ -377,6 +400,14 @@ impl StoredRecord for MatchRecord {
     }
 
     fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(self.get_format_version(), Positional(self))
+        let (version, start_revision) = (self.get_format_version(), self.descriptor.start_revision);
+        encode_envelope(MatchEnvelope { version, value: Positional(self), start_revision })
+    }
+
+    fn decode_record(bytes: &[u8]) -> Result<Self, RecordError> {
+        let MatchEnvelope { mut value, start_revision, .. } =
+            decode_envelope::<MatchEnvelope<Self>>(bytes, Self::FORMAT_VERSIONS, |it| it.version)?;
+        value.descriptor.start_revision = start_revision;
+        Ok(value)
     }
 }

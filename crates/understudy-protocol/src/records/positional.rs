@@ -21,17 +21,17 @@ use crate::program::Port;
 /// A value whose structs serialize as tuples.
 pub(super) struct Positional<'a, T>(pub(super) &'a T);
 
-#[allow(dead_code, reason = "only structs with added fields call it")]
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(super) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// The pattern is exhaustive, so a struct with an unlisted field does not compile.
+/// The pattern is exhaustive, so a struct with an unlisted field does not compile. The envelope holds the field
+/// after `; omitted:`.
 macro_rules! define_field_order {
-    ($name:ident: $($field:ident $(as $wrapper:ident)?),+ $(; added: $($added:ident),+)?) => {
+    ($name:ident: $($field:ident $(as $wrapper:ident)?),+ $(; added: $($added:ident),+ $(; omitted: $omitted:ident)?)?) => {
         impl Serialize for Positional<'_, $name> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                let $name { $($field),+ $($(, $added)+)? } = self.0;
+                let $name { $($field),+ $($(, $added)+ $(, $omitted: _)?)? } = self.0;
                 if ![$($(is_default($added)),+)?].contains(&false) {
                     return ($($($wrapper)?($field)),+).serialize(serializer);
                 }
@@ -112,7 +112,8 @@ define_field_order!(HostIdentity: agent, name, rack, peer_address, player_addres
 define_field_order!(Member: replica, host as Positional);
 define_field_order!(
     MatchDescriptor: id, name, ports as Positional, labels, request_hash, memory_request_bytes,
-    is_recorded, is_pinned, created_at; added: arbiter_shard, destinations, copy_count
+    is_recorded, is_pinned, created_at; added: arbiter_shard, destinations, copy_count;
+    omitted: start_revision
 );
 define_field_order!(
     ReconfigurationReport: epoch, cause, primary_host, backup_host, completed_at,

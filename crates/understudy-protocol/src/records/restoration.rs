@@ -1,8 +1,21 @@
 //! The order of the records that compete for a name after the arbiter has lost data.
 
-use super::{MatchEnd, MatchOutcome, MatchRecord};
+use super::{MatchDescriptor, MatchEnd, MatchOutcome, MatchRecord};
 use crate::ids::{Epoch, Revision};
 use crate::time::WallTime;
+
+impl MatchDescriptor {
+    /// Returns whether the arbiter has shown that this match started after `other`, which has the same name.
+    pub fn is_started_after(&self, other: &Self) -> bool {
+        other.start_revision != Revision(0) && self.start_revision > other.start_revision
+    }
+
+    /// Returns whether this match gets the name if `other` claims it too. Unless [`Self::is_started_after`] holds,
+    /// that is a guess about a match of an earlier release, and proves no removal.
+    pub fn has_priority_over(&self, other: &Self) -> bool {
+        (self.start_revision, self.created_at) > (other.start_revision, other.created_at)
+    }
+}
 
 impl MatchRecord {
     /// Returns whether the record has no end, and claims may replace it.
@@ -50,7 +63,7 @@ impl MatchRecord {
         } else if self.is_active() && stored.is_unverified {
             true
         } else {
-            !stored.is_active() && self.descriptor.created_at > stored.descriptor.created_at
+            !stored.is_active() && self.descriptor.has_priority_over(&stored.descriptor)
         }
     }
 }
@@ -74,10 +87,11 @@ mod tests {
     }
     use State::{Active, Ended, Unverified};
 
-    /// A higher `id` is a later match.
+    /// A higher `id` is a later match, which a host with a slower clock has started.
     fn create_record((id, epoch, state): (u64, u64, State)) -> MatchRecord {
         let mut record = MatchRecord::decode_record(RECORD).unwrap();
-        (record.descriptor.id, record.descriptor.created_at) = (MatchId(id), WallTime(id));
+        (record.descriptor.id, record.descriptor.start_revision) = (MatchId(id), Revision(id));
+        record.descriptor.created_at = WallTime(100 - id);
         record.epoch = Epoch(epoch);
         record.end = (state == Ended).then(|| MatchEnd::new(MatchOutcome::Lost, WallTime(0)));
         record.is_unverified = state == Unverified;
@@ -85,7 +99,7 @@ mod tests {
     }
 
     #[test]
-    fn orders_records_of_one_match_by_epoch_and_of_two_by_creation_time() {
+    fn orders_records_of_one_match_by_epoch_and_of_two_by_start_revision() {
         let winners_and_losers = [
             ((1, 3, Active), (1, 2, Active)),
             ((1, 3, Active), (1, 3, Unverified)),
@@ -106,6 +120,28 @@ mod tests {
         }
         let [earlier, later] = [(1, 1, Active), (2, 1, Active)].map(create_record);
         assert!(!earlier.supersedes_record(&later) && !later.supersedes_record(&earlier));
+    }
+
+    #[test]
+    fn a_match_of_an_earlier_release_has_a_priority_but_no_proven_order() {
+        let [first, second, current] =
+            [(0, 5), (0, 6), (7, 1)].map(|(revision, time)| MatchDescriptor {
+                start_revision: Revision(revision),
+                created_at: WallTime(time),
+                ..create_record((1, 1, Ended)).descriptor
+            });
+        for (winner, loser) in [(&second, &first), (&current, &second)] {
+            assert!(winner.has_priority_over(loser) && !loser.has_priority_over(winner));
+            assert!(!winner.is_started_after(loser) && !loser.is_started_after(winner));
+        }
+    }
+
+    #[test]
+    fn the_start_revision_leaves_the_descriptor_an_array() {
+        let record = create_record((7, 1, Active));
+        let text = String::from_utf8(record.encode_record()).unwrap();
+        assert!(text.starts_with(r#"{"version":1,"value":[[7,"#), "{text}");
+        assert_eq!(MatchRecord::decode_record(text.as_bytes()).unwrap(), record);
     }
 
     #[test]

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::positional::Positional;
 use super::{
-    MatchRecord, RECORD_FORMAT_VERSION, ReconfigurationCause, StoredRecord, encode_envelope,
+    Envelope, MatchRecord, RECORD_FORMAT_VERSION, ReconfigurationCause, StoredRecord,
+    encode_envelope,
 };
 use crate::ids::{Epoch, MatchId};
 use crate::overload::OverloadReport;
@@ -114,6 +115,6 @@ impl StoredRecord for MatchStatus {
     const KEY_PREFIX: &'static str = "status/";
 
     fn encode_record(&self) -> Vec<u8> {
-        encode_envelope(RECORD_FORMAT_VERSION, Positional(self))
+        encode_envelope(Envelope { version: RECORD_FORMAT_VERSION, value: Positional(self) })
     }
 }

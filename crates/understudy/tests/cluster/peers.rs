@@ -106,6 +106,7 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
             created_at: WallTime(0),
             arbiter_shard: 0,
             copy_count: None,
+            start_revision: Default::default(),
             destinations: Vec::new(),
         };
         // Most exchanges start with a well-formed request for a transfer of any kind.

@@ -32,7 +32,6 @@ use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::forward::SHORT_PROBE_TIMEOUT;
 use crate::api::host_table::{AgentCondition, HostEntry, HostTable, is_previous_release};
-use crate::clock::read_wall_time;
 use crate::results::Frames;
 
 /// How long after the end unverified files wait for a member that has not begun its export.
@@ -130,10 +129,9 @@ impl MatchHosts {
             first_hosts.insert(0, state.host_name.clone());
         }
         let quorum = get_commit_size(record.list_members().count());
-        // The clock of the host that has recorded the end may be ahead.
-        let is_end_recent = record.end.as_ref().is_some_and(|end| {
-            Duration::from_nanos(read_wall_time().0.abs_diff(end.ended_at.0)) < EXPORT_START_TIMEOUT
-        });
+        // The time in the record is by the clock of another host.
+        let is_end_recent =
+            record.end.is_some() && state.expiry.observe_end(hosts.match_id) < EXPORT_START_TIMEOUT;
         let task = Task { record, goal, quorum, is_end_recent, first_hosts, spare_hosts };
         let survey = reconcile_copies(&hosts, task).await;
         (hosts, survey)

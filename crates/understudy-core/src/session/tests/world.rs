@@ -162,6 +162,7 @@ impl World {
             created_at: WallTime(0),
             arbiter_shard: 0,
             copy_count: None,
+            start_revision: Default::default(),
             destinations: Vec::new(),
         };
         let sessions =
