@@ -13,6 +13,7 @@ use understudy_protocol::time::HostTime;
 use super::environment::{Completion, Environment};
 use super::log::{LoggedDigest, MalformedEntry};
 use super::receiver::{LogReceiver, WINDOW_BYTES};
+use super::slowness::DelaySum;
 use super::state::ReplicaState;
 use super::suspicion::{Candidate, Opinion, Suspicion};
 use super::timers::{
@@ -91,6 +92,12 @@ pub(super) struct Follower {
     takeover_request: Option<(TakeoverCause, HostTime)>,
     /// The first and the latest of successive requests of a slow primary for which the host has had no permit.
     refusal_times: Option<(HostTime, HostTime)>,
+    /// Whether no update has followed that request.
+    is_request_new: bool,
+    /// When the oldest append arrived whose update the driver may not postpone, if that is still due.
+    unhandled_since: Option<HostTime>,
+    /// The times from such appends to their updates. They show a slow host that has no primary.
+    delays: DelaySum,
     next_poll_at: HostTime,
     next_notice_at: HostTime,
 }
@@ -124,6 +131,9 @@ impl Follower {
             has_verdict: false,
             takeover_request: None,
             refusal_times: None,
+            is_request_new: false,
+            unhandled_since: None,
+            delays: DelaySum::for_host(state.settings.failure_timeout),
             next_poll_at: now,
             next_notice_at: now,
         }
@@ -167,7 +177,7 @@ impl Follower {
     }
 
     pub fn request_takeover(&mut self, now: HostTime, cause: TakeoverCause) {
-        self.takeover_request = Some((cause, now));
+        (self.takeover_request, self.is_request_new) = (Some((cause, now)), true);
     }
 
     pub fn get_priority(&self, state: &ReplicaState) -> ClaimPriority {
@@ -329,6 +339,9 @@ impl Follower {
                 false => self.is_answer_due = true,
             }
         }
+        if self.is_answer_due || append.execution_limit > self.execution_limit {
+            self.unhandled_since.get_or_insert(now);
+        }
         self.execution_limit = self.execution_limit.max(append.execution_limit);
         self.retained_offset = self.retained_offset.max(append.retained_offset);
         let stored_offset = state.log.get_stored_end().position.offset;
@@ -344,6 +357,9 @@ impl Follower {
         state: &mut ReplicaState,
         environment: &mut impl Environment,
     ) -> Option<Completion> {
+        if let Some(received_at) = self.unhandled_since.take() {
+            self.delays.record_delay(now, now - received_at, 100);
+        }
         self.suspicion.iter_mut().for_each(|suspicion| suspicion.observe_opinions(now));
         self.update_probe_wait(now, state);
         let verdict = (self.watch_primary(now, state, environment))
@@ -519,7 +535,14 @@ impl Follower {
         if let Some(end) = state.find_unsealed_end(now) {
             return state.try_send_claim(now, environment, |state| state.create_end_claim(end));
         }
-        self.takeover_request.take_if(|(_, requested_at)| now - *requested_at > KEEPALIVE_INTERVAL);
+        // A late driver calls long after it has read the request, so even a lapsed one counts once. Only a slow
+        // primary gains nothing by such a successor.
+        let lapsed_cause = self
+            .takeover_request
+            .take_if(|(_, requested_at)| now - *requested_at > KEEPALIVE_INTERVAL)
+            .map(|(cause, _)| cause)
+            .filter(|cause| *cause != TakeoverCause::PrimarySlow && self.is_request_new);
+        self.is_request_new = false;
         self.admit_hand_over(now, state, environment);
         // All members get the request for a stop, and the primary needs no takeover for it.
         let is_stop_due = state.end_requested_at.is_some_and(|requested_at| {
@@ -538,6 +561,7 @@ impl Follower {
         }
         let verdict = verdict.filter(|it| *it == TakeoverCause::PrimaryGone || !is_delayed);
         let cause = (self.takeover_request.map(|(cause, _)| cause))
+            .or(lapsed_cause)
             .or(is_stop_due.then_some(TakeoverCause::Stop))
             .or_else(|| verdict.filter(|_| self.has_won_poll(now, state, environment)));
         if let Some(cause) = cause {
@@ -545,8 +569,8 @@ impl Follower {
         }
     }
 
-    /// Drops the request of a slow primary unless the host has a permit. All slow primaries choose by the same
-    /// reports, so hundreds can ask one host before it has reported their load. They play on meanwhile.
+    /// Drops the request of a slow primary if this follower is late or the host has no permit. All slow primaries choose
+    /// by the same reports, so hundreds can ask one host before it has reported their load. They play on.
     fn admit_hand_over(
         &mut self,
         now: HostTime,
@@ -556,20 +580,19 @@ impl Follower {
         self.refusal_times.take_if(|(_, latest_at)| now - *latest_at > KEEPALIVE_INTERVAL);
         if matches!(self.takeover_request, Some((TakeoverCause::PrimarySlow, _)))
             && state.can_send_write(now)
-            && !environment.acquire_hand_over_permit()
+            && (self.delays.has_reached_threshold(now) || !environment.acquire_hand_over_permit())
         {
             let first_at = self.refusal_times.map_or(now, |(first_at, _)| first_at);
             (self.takeover_request, self.refusal_times) = (None, Some((first_at, now)));
         }
     }
 
-    /// A host that keeps refusing counts as overloaded, so that the primary asks another follower.
-    fn create_host_report(&self, environment: &impl Environment) -> HostReport {
+    /// A host that is late or keeps refusing counts as overloaded, so that the primary asks another follower.
+    fn create_host_report(&self, now: HostTime, environment: &impl Environment) -> HostReport {
         let mut report = environment.get_host_report();
-        if self
-            .refusal_times
-            .is_some_and(|(first_at, latest_at)| latest_at - first_at > KEEPALIVE_INTERVAL)
-        {
+        let keeps_refusing = (self.refusal_times)
+            .is_some_and(|(first_at, latest_at)| latest_at - first_at > KEEPALIVE_INTERVAL);
+        if keeps_refusing || self.delays.has_reached_threshold(now) {
             report.cpu_pressure = CpuPressure::Overloaded;
         }
         report
@@ -698,7 +721,7 @@ impl Follower {
             log: self.receiver.get_progress(state),
             missing_file_offset: state.log.find_missing_file().map(|it| it.position.offset),
             execution: state.create_execution_report(),
-            host: self.create_host_report(environment),
+            host: self.create_host_report(now, environment),
         };
         state.send_body(
             environment,

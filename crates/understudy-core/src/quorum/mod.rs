@@ -32,6 +32,7 @@ mod primary;
 mod process;
 mod receiver;
 mod release;
+mod slowness;
 mod snapshot;
 mod state;
 mod suspicion;

@@ -114,3 +114,21 @@ fn host_takes_over_from_few_slow_primaries_at_a_time() {
         assert!(max_count <= Some(HAND_OVER_PERMIT_COUNT), "{max_count:?} claims at a time");
     }
 }
+
+/// Neither follower has a primary, so only its own delays show that a hand-over to it gains little.
+#[test]
+fn match_whose_remaining_members_are_all_late_keeps_its_lease_and_rarely_moves() {
+    let mut faults = [(0, 150), (1, 150), (2, 75)]
+        .map(|(index, wait_milliseconds)| overload_shard(Member(index), wait_milliseconds))
+        .to_vec();
+    faults.push(plan_fault(SETTLED_TIME, Member(3), Fault::Crash, 0));
+    let outcomes = run_choices(&[Copies::Four], 4, &faults, |it| it.matches[0].player_count = 1);
+    assert_freeze(&outcomes, 2_500);
+}
+
+#[test]
+fn late_follower_takes_over_from_a_primary_without_a_process() {
+    let mut faults = [1, 2, 3].map(|index| overload_shard(Member(index), 110)).to_vec();
+    faults.push(plan_fault(SETTLED_TIME + 1_000, Member(0), Fault::KillProcess, 0));
+    assert_freeze(&run_choices(&[Copies::Four], 4, &faults, |_| {}), 2_500);
+}

@@ -13,7 +13,6 @@ mod hand_over;
 mod membership;
 mod progress;
 mod round_trip;
-mod slowness;
 mod transmission;
 
 use std::time::Duration;
@@ -31,12 +30,12 @@ pub use self::drift::DriftSteps;
 use self::drift::Votes;
 use self::hand_over::DepartureScan;
 use self::progress::{Condition, Progress};
-use self::slowness::SlownessMonitor;
 use super::claimant::{Claimant, SealedMember};
 use super::environment::Environment;
 use super::log::{Boundary, LoggedDigest};
 use super::members::JointQuorum;
 use super::release::PendingDigests;
+use super::slowness::SlownessMonitor;
 use super::state::ReplicaState;
 use super::timers::{MIN_REMOVAL_DELAY, OFFER_TIMEOUT, SILENCE_TIMEOUT, Timer};
 use crate::detector::PeerHealth;
@@ -204,7 +203,9 @@ impl Primary {
         let lease_wait_end = claimant.find_lease_end(now, state);
         let mut primary = Self::new(now, state, lease_wait_end, claimant.get_sealed_members());
         for follower in &mut primary.followers {
-            follower.round_trip.predict_sample(2 * (now - claimant.get_start_time()));
+            let seal_duration = now - claimant.get_start_time();
+            follower.round_trip.predict_sample(2 * seal_duration);
+            follower.response_time.record_seal(seal_duration);
             let log_end = claimant.find_polled_log_end(follower.get_id(), state);
             if let Some(log_end) = log_end.filter(|_| follower.execution.is_none()) {
                 follower.probe_position(&state.log, log_end);

@@ -99,7 +99,7 @@ pub(super) struct Progress {
 
     pub lease_expiry: HostTime,
     pub round_trip: RoundTrip,
-    response_time: ResponseTime,
+    pub response_time: ResponseTime,
     /// The time of the latest append that asked for an answer, and of the latest that got one.
     pub requested_at: Option<HostTime>,
     pub answered_request_at: HostTime,

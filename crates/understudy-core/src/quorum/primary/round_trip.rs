@@ -59,19 +59,32 @@ impl RoundTrip {
 /// both drivers for a core, and a shorter lease releases nothing.
 #[derive(Debug)]
 pub(super) struct ResponseTime {
-    /// Those of two consecutive exchanges. They do not overlap, so one pause lengthens only one.
+    /// Those of two consecutive exchanges. Their answers have not arrived together, so one pause lengthens only one.
     samples: [Duration; 2],
     sampled_at: HostTime,
+    /// The request of the latest answer, whether or not that is a sample.
+    answered_request_at: HostTime,
 }
 
 impl ResponseTime {
     pub fn new(now: HostTime) -> Self {
-        Self { samples: [Duration::ZERO; 2], sampled_at: now }
+        Self { samples: [Duration::ZERO; 2], sampled_at: now, answered_request_at: HostTime(0) }
+    }
+
+    /// Counts the seal of this epoch, which took `duration`, as the exchange before the first one.
+    pub fn record_seal(&mut self, duration: Duration) {
+        self.samples[1] = duration;
     }
 
     /// Notes that the update at `now` has the answer to a request of `requested_at`.
     pub fn observe_answer(&mut self, now: HostTime, requested_at: HostTime) {
-        if requested_at >= self.sampled_at && now > requested_at {
+        if now <= requested_at || requested_at <= self.answered_request_at {
+            return;
+        }
+        self.answered_request_at = requested_at;
+        // On late hosts several requests are under way. No output leaves while the leases are too short, so this must
+        // not wait for a request that follows the previous sample.
+        if requested_at >= self.sampled_at || now - self.sampled_at >= (now - requested_at) / 4 {
             (self.samples, self.sampled_at) = ([self.samples[1], now - requested_at], now);
         }
     }
@@ -96,6 +109,23 @@ mod tests {
             response_time.observe_answer(convert_time(now), convert_time(requested_at));
             assert_eq!(response_time.get_lease_duration().as_millis(), expected_milliseconds);
         }
+    }
+
+    #[test]
+    fn late_answers_to_overlapping_requests_lengthen_the_lease_and_so_does_one_after_a_late_seal() {
+        let convert_time = |milliseconds| HostTime(0) + Duration::from_millis(milliseconds);
+        let [mut steady, mut sealed] = [(); 2].map(|()| ResponseTime::new(HostTime(0)));
+        // An update without a further answer is no sample.
+        for (requested_at, now, expected_milliseconds) in
+            [(10, 410, 0), (10, 550, 0), (160, 560, 800)]
+        {
+            steady.observe_answer(convert_time(now), convert_time(requested_at));
+            assert_eq!(steady.get_lease_duration().as_millis(), expected_milliseconds);
+        }
+        sealed.record_seal(Duration::from_millis(300));
+        assert_eq!(sealed.get_lease_duration(), Duration::ZERO);
+        sealed.observe_answer(convert_time(410), convert_time(10));
+        assert_eq!(sealed.get_lease_duration().as_millis(), 600);
     }
 
     #[test]

@@ -1,18 +1,18 @@
-//! Whether a primary is slow enough to gain from a hand-over. See journal/slow-hand-overs.md.
+//! Whether a primary is slow enough to gain from a hand-over, and a follower too slow to take it. See journal/slow-hand-overs.md.
 
 use std::time::Duration;
 
 use understudy_protocol::replication::CpuPressure;
 use understudy_protocol::time::HostTime;
 
-use crate::quorum::timers::SILENCE_TIMEOUT;
+use super::timers::SILENCE_TIMEOUT;
 
 /// No primary tolerates a longer delay, which is 40 ms by default and so more than a tick.
 const MAX_TOLERANCE_PERCENT: u32 = 400;
 
 /// Sums delays, and forgets a quarter of the elapsed time.
 #[derive(Debug)]
-struct DelaySum {
+pub(super) struct DelaySum {
     threshold: Duration,
     /// Shorter delays are noise.
     min_delay: Duration,
@@ -33,12 +33,17 @@ impl DelaySum {
         }
     }
 
+    /// Returns the sum from whose threshold on a host counts as slow.
+    pub fn for_host(failure_timeout: Duration) -> Self {
+        Self { threshold: 3 * failure_timeout, ..Self::new(4 * failure_timeout) }
+    }
+
     fn get_sum(&self, now: HostTime) -> Duration {
         self.sum.saturating_sub((now - self.updated_at) / 4)
     }
 
     /// Adds a delay that ends at `now`. Time that an earlier delay covers does not count again.
-    fn record_delay(&mut self, now: HostTime, delay: Duration, tolerance_percent: u32) {
+    pub fn record_delay(&mut self, now: HostTime, delay: Duration, tolerance_percent: u32) {
         if delay >= self.min_delay && delay * 100 >= self.min_delay * tolerance_percent {
             let delay = delay.min(self.max_delay).min(now - self.updated_at);
             self.sum = (self.get_sum(now) + delay).min(2 * self.threshold);
@@ -46,7 +51,7 @@ impl DelaySum {
         }
     }
 
-    fn has_reached_threshold(&self, now: HostTime) -> bool {
+    pub fn has_reached_threshold(&self, now: HostTime) -> bool {
         now - self.updated_at < SILENCE_TIMEOUT && self.get_sum(now) >= self.threshold
     }
 }
@@ -72,10 +77,7 @@ impl SlownessMonitor {
     /// `failure_timeout`. `random_share` is uniform between 0 and 1.
     pub fn new(failure_timeout: Duration, random_share: f32) -> Self {
         Self {
-            delays: DelaySum {
-                threshold: 3 * failure_timeout,
-                ..DelaySum::new(4 * failure_timeout)
-            },
+            delays: DelaySum::for_host(failure_timeout),
             excess_delays: DelaySum::new(4 * failure_timeout),
             long_delays: DelaySum::new(16 * failure_timeout),
             tolerance_percent: 100 + (random_share * (MAX_TOLERANCE_PERCENT - 100) as f32) as u32,
