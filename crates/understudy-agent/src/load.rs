@@ -28,7 +28,7 @@ pub(crate) enum Usage {
     Primary,
     Backup,
     Spare,
-    /// It is in no published load, and no other reservation waits for it.
+    /// The published load has only its count, and no other reservation waits for it.
     SecondSpare(MatchId),
 }
 
@@ -309,8 +309,9 @@ impl LoadTracker {
     fn update_load<T>(&self, update: impl FnOnce(&mut HostLoad) -> T) -> T {
         let mut load = self.load.lock();
         let result = update(&mut load);
+        load.second_spare_count = self.second_spares.lock().len() as u32;
         self.membership.set_load(*load);
-        self.metrics.set_load(&load, self.second_spares.lock().len() as u32);
+        self.metrics.set_load(&load);
         result
     }
 }

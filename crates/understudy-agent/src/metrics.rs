@@ -266,7 +266,7 @@ impl Default for Metrics {
             metrics.set_dropped_packets(class, 0, 0);
         }
         metrics.set_cpu(CpuLoad::default(), [0].into_iter());
-        metrics.set_load(&HostLoad::default(), 0);
+        metrics.set_load(&HostLoad::default());
         metrics
     }
 }
@@ -351,12 +351,12 @@ impl Metrics {
     }
 
     /// Sets the numbers of replicas and their reserved memory.
-    pub fn set_load(&self, load: &HostLoad, second_spare_count: u32) {
+    pub fn set_load(&self, load: &HostLoad) {
         for (role, count) in [
             ("primary", load.primary_count),
             ("backup", load.backup_count),
             ("spare", load.spare_count),
-            ("second_spare", second_spare_count),
+            ("second_spare", load.second_spare_count),
         ] {
             set_gauge(&self.replicas.get_or_create(&[("role", role)]), count);
         }

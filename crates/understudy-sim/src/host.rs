@@ -400,7 +400,10 @@ impl World {
                 Rank::Primary => load.primary_count += 1,
                 Rank::Backup => load.backup_count += 1,
                 Rank::Spare => load.spare_count += 1,
-                Rank::SecondSpare => continue,
+                Rank::SecondSpare => {
+                    load.second_spare_count += 1;
+                    continue;
+                }
             }
             load.memory_bytes += self.matches[slot.match_index].plan.memory_bytes;
         }

@@ -14,7 +14,7 @@ use crate::mailbox::{SlotView, collect_from_replicas};
 /// otherwise advise the same move again. On overflow the oldest gets another attempt.
 const MAX_SKIPPED_MATCH_COUNT: usize = 16;
 
-/// Returns the member in `slot`, unless it is under repair, leaves already, is in no published load, or the
+/// Returns the member in `slot`, unless it is under repair, leaves already, is a second spare, or the
 /// operator has chosen its host. It comes with its match and its process, and without its CPU.
 fn describe_movable_member(slot: &SlotView<'_>) -> Option<(MatchId, u32, MovableMember)> {
     let replica = &slot.replica;

@@ -105,6 +105,7 @@ async fn publishes_load_drain_and_faults() {
         cpu: CpuLoad { capacity_millicores: 7, ..CpuLoad::default() },
         incoming_transfer_count: 8,
         spare_memory_bytes: 2,
+        second_spare_count: 3,
     };
     hosts[1].membership.set_load(load);
     wait_until_async(async || hosts[0].membership.list_hosts()[1].load == load, TIMEOUT).await;

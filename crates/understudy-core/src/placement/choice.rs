@@ -31,7 +31,7 @@ pub enum Rank {
     Backup,
     /// The third member, or staged pages. It needs only memory, which a repair of another match may take.
     Spare,
-    /// The fourth member. No published load counts it, and it gives way before its host is full.
+    /// The fourth member. No capacity counts it, since it gives way before its host is full.
     SecondSpare,
 }
 

@@ -36,6 +36,9 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(180);
 /// The number of recent failures per host. On overflow the oldest is dropped.
 const MAX_FAILURE_COUNT: usize = 64;
 
+/// How far the random choice of second spares can take a host with few processes beyond its share of them.
+const SECOND_SPARE_NOISE_COUNT: u64 = 4;
+
 #[derive(Debug)]
 struct Choice {
     chosen_at: HostTime,
@@ -110,6 +113,13 @@ pub(super) fn count_replicas(load: HostLoad) -> u64 {
 
 pub(super) fn count_processes(load: HostLoad) -> u64 {
     count_replicas(load) + u64::from(load.spare_count)
+}
+
+/// Returns the processes that are balanced among the hosts. Second spares are a third as many as the others, and give
+/// way, so they count only beyond a half. Those are former primaries, and new copies must not refill their host.
+pub(super) fn count_balanced_processes(load: HostLoad) -> u64 {
+    let count = count_processes(load);
+    count + u64::from(load.second_spare_count).saturating_sub(count / 2 + SECOND_SPARE_NOISE_COUNT)
 }
 
 impl Host {
@@ -307,7 +317,7 @@ impl Host {
         let count = match purpose.get_rank() {
             Rank::Primary => f64::from(load.primary_count) * 2.0,
             Rank::Backup => count_replicas(load) as f64,
-            Rank::Spare | Rank::SecondSpare => count_processes(load) as f64 / 1.5,
+            Rank::Spare | Rank::SecondSpare => count_balanced_processes(load) as f64 / 1.5,
         };
         let memory_share =
             load.memory_bytes as f64 / self.record.memory_capacity_bytes.max(1) as f64;

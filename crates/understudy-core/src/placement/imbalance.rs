@@ -6,7 +6,7 @@ use std::time::Duration;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::time::HostTime;
 
-use super::host::{Host, count_processes, count_replicas};
+use super::host::{Host, count_balanced_processes, count_replicas};
 
 /// A host within this fraction of the mean of its cell is balanced.
 const TOLERANCE: f64 = 0.05;
@@ -37,17 +37,21 @@ pub(super) enum LoadMetric {
     Primaries,
     /// Primaries and backups.
     Replicas,
-    /// Primaries, backups and spares. No change of roles affects it.
+    /// It only ranks moves, and causes none. A host that can take no primaries would otherwise get twice its share
+    /// of the backups, and so of the takeovers.
+    Backups,
+    /// The result of `count_balanced_processes`. Only a copy corrects it.
     Processes,
 }
 
 impl LoadMetric {
-    pub(super) const ALL: [Self; 3] = [Self::Primaries, Self::Replicas, Self::Processes];
+    /// The metrics whose imbalance causes moves.
+    pub(super) const CORRECTED: [Self; 3] = [Self::Primaries, Self::Replicas, Self::Processes];
 
     /// Returns how much starts and ends alone vary the count.
     fn get_noise_count(self) -> f64 {
         match self {
-            Self::Primaries | Self::Replicas => 2.0,
+            Self::Primaries | Self::Replicas | Self::Backups => 2.0,
             Self::Processes => 3.0,
         }
     }
@@ -57,7 +61,8 @@ impl LoadMetric {
         match self {
             Self::Primaries => load.primary_count.into(),
             Self::Replicas => count_replicas(load) as f64,
-            Self::Processes => count_processes(load) as f64,
+            Self::Backups => load.backup_count.into(),
+            Self::Processes => count_balanced_processes(load) as f64,
         }
     }
 }
@@ -118,7 +123,7 @@ impl ImbalanceTracker {
     ) {
         let previous_deviations = std::mem::take(&mut self.deviations);
         let total_capacity: f64 = hosts.iter().map(|host| host.get_capacity()).sum();
-        for metric in LoadMetric::ALL {
+        for metric in LoadMetric::CORRECTED.into_iter().chain([LoadMetric::Backups]) {
             let total_count: f64 = hosts.iter().map(|host| metric.get_count(host)).sum();
             for host in hosts {
                 let key = (metric, host.record.identity.agent);

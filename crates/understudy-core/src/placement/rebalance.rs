@@ -1,7 +1,7 @@
 //! Advice to move one member of a match away from this host.
 //!
 //! A primary first hands over to its backup. The target then takes the index of the member in the record.
-//! If it held the spare, the two change roles. Any other target needs a copy, and the member leaves.
+//! If it held a spare, the two change roles. Any other target needs a copy, and the member leaves.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -68,10 +68,10 @@ impl MovableMember {
         self.member_agents.get(usize::from(self.is_primary())).copied()
     }
 
-    /// Returns the agent with which this member can change roles.
-    fn get_spare(&self) -> Option<AgentId> {
-        let spare = self.member_agents.get(2).copied().or(self.staged_agent);
-        spare.filter(|_| self.get_rank() <= Rank::Backup)
+    /// Lists the agents with which this member can change roles. A takeover makes the former primary the last of them.
+    fn list_spares(&self) -> impl Iterator<Item = AgentId> {
+        let spares = self.member_agents.iter().skip(2).chain(&self.staged_agent);
+        spares.copied().filter(|_| self.get_rank() <= Rank::Backup)
     }
 }
 
@@ -82,7 +82,7 @@ pub struct RebalanceAdvice {
     pub member_index: usize,
     /// The host that takes its index in the record.
     pub target: HostIdentity,
-    /// Whether `target` holds the spare, so that nothing is copied.
+    /// Whether `target` holds a spare, so that nothing is copied.
     pub is_role_change: bool,
     /// The start of the move.
     pub advised_at: HostTime,
@@ -114,7 +114,7 @@ pub(super) struct Move<'a> {
 
 impl Move<'_> {
     pub(super) fn is_role_change(&self) -> bool {
-        self.member.get_spare() == Some(self.target.get_agent())
+        self.member.list_spares().any(|agent| agent == self.target.get_agent())
     }
 
     fn list_shifts(&self) -> impl Iterator<Item = LoadShift> {
@@ -131,6 +131,16 @@ impl Move<'_> {
         ]
         .into_iter()
         .flatten()
+    }
+
+    /// Returns the shift of the backup. If the member is the primary, its backup succeeds it.
+    fn find_backup_shift(&self) -> Option<LoadShift> {
+        let source = if self.member.is_primary() { self.peer } else { self.local };
+        (self.member.get_rank() <= Rank::Backup).then(|| LoadShift {
+            metric: LoadMetric::Backups,
+            source: source.get_agent(),
+            target: self.target.get_agent(),
+        })
     }
 }
 
@@ -232,7 +242,7 @@ impl Placement {
             let (reason, gain) = match relief {
                 Some(relief) => (MoveReason::Saturation, relief.millicores),
                 None => {
-                    let shifts = candidate.list_shifts();
+                    let shifts = candidate.list_shifts().chain(candidate.find_backup_shift());
                     let gain = shifts.map(|shift| self.imbalance.compute_gain(shift)).sum();
                     (self.find_reason(now, &candidate, gain)?, gain)
                 }
@@ -272,7 +282,9 @@ impl Placement {
     fn is_move_possible(&self, candidate: &Move<'_>) -> bool {
         let Move { member, target, .. } = *candidate;
         let is_role_change = candidate.is_role_change();
-        let memory_bytes = if is_role_change { 0 } else { member.memory_bytes };
+        // No published load has the memory of a second spare.
+        let is_counted = is_role_change && member.member_agents.get(3) != Some(&target.get_agent());
+        let memory_bytes = if is_counted { 0 } else { member.memory_bytes };
         let purpose =
             if member.get_rank() == Rank::Spare { Purpose::Spare } else { Purpose::MigratedBackup };
         if !target.has_capacity(target.get_expected_load(), purpose, memory_bytes) {
@@ -310,7 +322,7 @@ impl Placement {
         self.rebalance_schedule.allows_role_change(now, is_relief || has_excess)
     }
 
-    /// Returns the move of each member to its spare, and to some random hosts if a copy is due.
+    /// Returns the move of each member to each of its spares, and to some random hosts if a copy is due.
     fn list_moves<'a>(
         &'a self,
         now: HostTime,
@@ -327,7 +339,8 @@ impl Placement {
         let targets_by_agent: BTreeMap<_, _> =
             targets.iter().map(|&host| (host.get_agent(), host)).collect();
         let needs_relief = is_saturated(local.get_reported_load().cpu);
-        if !needs_relief && !LoadMetric::ALL.into_iter().any(|it| self.imbalance.is_unbalanced(it))
+        if !needs_relief
+            && !LoadMetric::CORRECTED.into_iter().any(|it| self.imbalance.is_unbalanced(it))
         {
             return Vec::new();
         }
@@ -346,8 +359,8 @@ impl Placement {
             });
             let Some(peer) = peer else { continue };
             let copy_targets = (0..copy_count).filter_map(|_| random.choice(&targets).copied());
-            let spare = member.get_spare().and_then(|agent| targets_by_agent.get(&agent).copied());
-            moves.extend((spare.into_iter().chain(copy_targets)).map(|target| Move {
+            let spares = member.list_spares().filter_map(|it| targets_by_agent.get(&it).copied());
+            moves.extend(spares.chain(copy_targets).map(|target| Move {
                 member_index,
                 member,
                 local,

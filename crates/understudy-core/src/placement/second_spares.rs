@@ -1,5 +1,5 @@
-//! The room of a host for second spares. They are in no published load, so they affect neither
-//! admission nor the choice of other hosts. Each host instead ends them before it runs short.
+//! The room of a host for second spares. Their memory and CPU are in no published load, so they do not
+//! affect admission. Each host instead ends them before it runs short.
 
 use understudy_protocol::records::{CpuLoad, HostLoad};
 

@@ -38,6 +38,8 @@ pub struct Fleet {
     pub records: Vec<Arc<HostRecord>>,
     pub placements: Vec<Placement>,
     pub matches: Vec<Match>,
+    /// The host of the fourth member of each match, if the matches have one. None may then end.
+    pub second_spares: Vec<usize>,
     pub health: Vec<PeerHealth>,
     pub unstable_hosts: Vec<usize>,
     /// The hosts that announce that players cannot reach them.
@@ -69,6 +71,7 @@ impl Fleet {
         let mut fleet = Self {
             placements: records.iter().map(create_placement).collect(),
             matches: Vec::new(),
+            second_spares: Vec::new(),
             health: vec![PeerHealth::Alive; records.len()],
             incoming_transfer_count: 0,
             unstable_hosts: Vec::new(),
@@ -112,6 +115,7 @@ impl Fleet {
                 }
             }
         }
+        self.second_spares.iter().for_each(|&host| loads[host].second_spare_count += 1);
         for load in &mut loads {
             let count = load.primary_count + load.backup_count + load.spare_count;
             load.memory_bytes = u64::from(count) * MATCH_MEMORY_BYTES;
@@ -351,12 +355,14 @@ impl Fleet {
         let describe_member = |(index, placed): (usize, &Match)| {
             let is_primary = placed.primary == host;
             let hosts = [placed.primary, placed.backup].into_iter().chain(placed.spare);
+            let second_spare = self.second_spares.get(index).copied();
             let member_count = if self.reports_spare_memory { 2 } else { 3 };
             let member = hosts.clone().take(member_count).position(|it| it == host).map(|index| {
                 MovableMember {
                     index,
                     member_agents: hosts
                         .take(member_count)
+                        .chain(second_spare)
                         .map(|host| AgentId(host as u64))
                         .collect(),
                     staged_agent: (placed.spare.filter(|_| self.reports_spare_memory))
@@ -391,6 +397,9 @@ impl Fleet {
         } else {
             placed.backup = target;
             placed.spare = placed.spare.map(|spare| if spare == target { host } else { spare });
+            if let Some(spare) = self.second_spares.get_mut(index).filter(|it| **it == target) {
+                *spare = host;
+            }
         }
     }
 

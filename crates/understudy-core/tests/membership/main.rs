@@ -9,6 +9,7 @@ mod cpu_meter;
 mod detection;
 mod fleet;
 mod follower_sets;
+mod four_members;
 mod known_issues;
 mod large_matches;
 mod network;

@@ -85,6 +85,9 @@ pub struct HostLoad {
     /// match keeps two others.
     #[serde(default)]
     pub spare_memory_bytes: u64,
+    /// The number of second spares, which no other field includes.
+    #[serde(default)]
+    pub second_spare_count: u32,
 }
 
 /// Evidence that an agent runs. It expires unless the agent renews it, and no takeover depends on it.
