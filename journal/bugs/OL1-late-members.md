@@ -5,8 +5,8 @@
 | Gaps | What the logs show | Cause |
 |---|---|---|
 | 3.1 and 3.3 s, before any fault | Both successors resumed within 99 ms. Both players were on one load machine, which then had 55% of its CPU stolen, round trips of 40 to 420 ms, and lost about one probe in eight | The network of the players. Of 81,074 takeovers, 1,355 reached their players over 1 s late, and 1,351 of those on four load machines |
-| Two of 4.0 s, at 281 s | The paused hosts were not their followers. Their successor had had no primaries, took 356 matches from slow primaries within a second, and lost nearly all by 284 s | Only its primaries could show that a host was slow. Its shards had been runnable all the time before |
-| 3.4 s, at 240 s | The primary removed a follower that was 0.3 to 0.9 s late, as it did in 15 other matches within 3 s, and three times in one of them. The removal was stored in 43 ms | Inferred: the follower returned at once, and its leases expired before they arrived. The logs do not show additions of members |
+| Two of 4.0 s, at 281 s | None of their known members was on a paused host. Their successor had had no primaries, took 356 matches from slow primaries within a second, and lost nearly all by 284 s | Only its primaries could show that a host was slow. Its shards had been runnable all the time before |
+| 3.4 s, at 240 s | The primary removed a follower that was 0.3 to 0.9 s late, as it did in 12 other matches within 3 s, and three times in one of them. The removal was stored in 43 ms | Inferred: the follower returned at once, and its leases expired before they arrived. The logs do not show additions of members |
 
 The detection of 1,277 ms at the zone's loss is 48 matches. All were claimed at 227.1 or 227.2 s, just after a pause of a further host had ended. I infer that they had one running member until then, and one of four cannot seal.
 
