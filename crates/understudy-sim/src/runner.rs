@@ -111,6 +111,8 @@ pub struct Outcome {
     pub takeover_count: u64,
     /// The trigger of each takeover whose winner has learned of it, in order.
     pub takeover_causes: Vec<TakeoverCause>,
+    /// Whether the replica that has started the first match still exists, and would not let its start return.
+    pub is_start_pending: bool,
     /// The undecided votes in the last record of the first match.
     pub undecided_count: u32,
     /// The copies that the same record counts for drift.
@@ -228,6 +230,8 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             .max()
             .unwrap_or(0),
         takeover_causes: world.takeover_causes.clone(),
+        is_start_pending: (world.slots.first().and_then(|slot| slot.replica.as_ref()))
+            .is_some_and(|replica| !replica.has_match_settled()),
         longest_reported_freeze: world.longest_reported_freeze,
         report_count: world.report_count,
         history_entry_count: world.history_entries.len(),

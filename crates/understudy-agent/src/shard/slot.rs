@@ -360,7 +360,7 @@ impl Slot {
     /// Returns whether the start of a listening match has waited long enough for its copies.
     fn is_start_complete(&mut self) -> bool {
         let now = read_host_time();
-        self.replica.is_settled()
+        self.replica.has_match_settled()
             || self.replica.is_spare_backlogged(now)
             || (self.replica.get_epoch() > Epoch(0)
                 && now - *self.protected_at.get_or_insert(now) >= START_COPY_TIMEOUT)

@@ -59,6 +59,7 @@ impl Replica {
                 self.completion = Some(Completion::Retired)
             }
             Notice::StartFailed => {}
+            Notice::Settled => self.reporter.has_successor_settled = true,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{ReplicaId, Revision, Step};
+use understudy_protocol::ids::{Epoch, ReplicaId, Revision, Step};
 use understudy_protocol::records::{Member, ReconfigurationCause, ReconfigurationReport};
 use understudy_protocol::replication::{Configuration, Notice};
 use understudy_protocol::time::{HostTime, WallTime};
@@ -42,6 +42,10 @@ struct UnfinishedReport {
 pub(super) struct Reporter {
     /// The latest report of another primary, which it may not have lived to publish.
     pub inherited_report: Option<ReconfigurationReport>,
+    /// Whether a later primary has sent `Notice::Settled`.
+    pub has_successor_settled: bool,
+    /// The latest epoch in which this primary has sent it.
+    settled_epoch: Epoch,
     /// The first claim of this follower on the next epoch.
     takeover: Option<Timeline>,
     /// The freeze of this primary, until output resumes.
@@ -110,6 +114,11 @@ impl Replica {
             self.reporter.freeze = Some(Timeline { started_at, decided_at: now });
         } else if activity == Activity::Settled && !self.reporter.has_unfinished_reports() {
             self.transfers.take_cost();
+        }
+        // The request that has started the match may still wait on the host of the first primary.
+        if self.get_epoch() > self.reporter.settled_epoch.max(Epoch(1)) && self.is_settled() {
+            self.reporter.settled_epoch = self.get_epoch();
+            self.send_notice(context.environment, Notice::Settled);
         }
         self.reporter.lost_primary.take_if(|_| self.node.are_members_stable());
         let step = self.node.get_drift_steps().memory;

@@ -179,6 +179,11 @@ impl Replica {
         is_complete && self.is_staging_settled()
     }
 
+    /// Returns whether [`Self::is_settled`] is true of this replica, or has been of a later primary.
+    pub fn has_match_settled(&self) -> bool {
+        self.is_settled() || self.reporter.has_successor_settled
+    }
+
     /// Returns whether players wait for a takeover in which this replica takes part, so that a busy driver
     /// should serve it first.
     pub fn is_in_takeover(&self, now: HostTime) -> bool {

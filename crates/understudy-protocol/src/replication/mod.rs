@@ -162,6 +162,8 @@ pub enum Notice {
     StagedPages(Box<HostIdentity>),
     /// Once: the match has no record, and never will.
     StartFailed,
+    /// Once in each epoch after the first: the match has all its copies, or no host for a missing one.
+    Settled,
 }
 
 /// A part of the log stream.

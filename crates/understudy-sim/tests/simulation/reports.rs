@@ -63,3 +63,11 @@ fn epoch_whose_primary_is_replaced_before_output_resumes_is_reported() {
         assert_each(&outcomes, |it| it.history_entry_count as u64 == 1 + it.takeover_count);
     }
 }
+
+#[test]
+fn first_primary_learns_that_its_successor_has_all_copies() {
+    for host_count in [3, 4] {
+        let outcomes = run_faults(host_count, &[plan_fault(130, Primary, Fault::Pause, 400)]);
+        assert_each(&outcomes, |it| it.takeover_count > 0 && !it.is_start_pending);
+    }
+}
