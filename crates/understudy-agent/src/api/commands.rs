@@ -121,7 +121,20 @@ pub(super) async fn migrate_match(
         return Ok(Json(decode_body(response.await?.body())?));
     }
     let result = state.node.migrate_replica(record.descriptor.id, to_host.clone()).await;
-    let later_view = state.reread_match(&view).await?;
+    let mut later_view = state.reread_match(&view).await?;
+    // A target that had a later member has only exchanged roles with this one.
+    let names =
+        Vec::from_iter(later_view.get_record().list_members().map(|it| it.host.name.clone()));
+    let hosts = state.node.get_membership().list_hosts();
+    if result.is_ok()
+        && to_host.as_ref().is_some_and(|host| find_member_index(record, host).is_some())
+        && names.contains(from_host)
+        && has_free_host(&source.record.value, &names, &hosts)
+    {
+        // If that host refuses the copy, the exchange remains the result.
+        let _ = state.node.migrate_replica(record.descriptor.id, None).await;
+        later_view = state.reread_match(&view).await?;
+    }
     later_view.require_running()?;
     let later_record = later_view.get_record();
     // A duplicate of the request may have moved the member, and a failure also removes a replica.

@@ -78,6 +78,15 @@ fn moves_the_member_to_a_free_host_or_else_exchanges_it_with_the_spare() {
 }
 
 #[test]
+fn member_leaves_for_a_free_host_after_an_exchange_with_the_named_one() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
+    let summary = cluster.read_json("match migrate one --from host-1 --to host-3");
+    assert_eq!(summary["members"], json!(["host-2", "host-3", "host-4"]));
+}
+
+#[test]
 fn a_repeated_migration_succeeds_without_a_move_only_while_no_host_is_free() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
     cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));
