@@ -13,5 +13,5 @@ BL1 and BL3 are regressions. Their fixes stay, since the earlier bugs were worse
 
 ## Cases of release `2517e9da` that still fail
 
-`manual/isolated_host_is_ready.py` (MA5) passed when its fix was written, and failed in both later runs. That fix is reverted.
+`manual/isolated_host_is_ready.py` (MA5) passed when its fix was written, and failed in both later runs. That fix is reverted, and [a later one](MA5-unreachable-host-is-ready.md) passes.
 `replication/rebalanced_members_share_zone.py` (RE8) demands that the first two members are in different zones, which four members do not need. Its failure of a zone stopped no match.

@@ -18,6 +18,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot run matches."
 
+      - alert: UnderstudyHostUnreachable
+        expr: understudy_reachable == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: No other agent reaches the peer port of {{ $labels.instance }}.
+
       - alert: UnderstudyArbiterUnreachable
         expr: understudy_arbiter_reachable == 0
         for: 30s

@@ -70,6 +70,7 @@ tests:
       - { series: 'understudy_replica_capacity{instance="c"}', values: 512x60 }
       - { series: 'understudy_cordoned{instance="c"}', values: 1x60 }
       - { series: 'understudy_unusable{instance="c"}', values: 1x60 }
+      - { series: 'understudy_reachable{instance="c"}', values: 0x60 }
       - { series: 'understudy_overloaded_primaries{cause="saturation"}', values: 2x60 }
       - { series: 'understudy_host_saturation_ratio{instance="b"}', values: 0.9x60 }
       - { series: 'understudy_shard_saturation_ratio{instance="b",shard="1"}', values: 1x60 }
@@ -79,4 +80,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 19 }]

@@ -110,6 +110,7 @@ pub struct HostSample {
     /// The number of other hosts in the cell, with each of which the agent keeps a link and heartbeats.
     pub partner_count: usize,
     /// Whether the host refuses new replicas.
+    pub is_reachable: bool,
     pub is_cordoned: bool,
     pub is_unusable: bool,
     /// Whether the compatibility class of the host refuses new matches, or will soon.
@@ -141,6 +142,7 @@ pub struct Metrics {
     unrecorded_members: Gauge,
     etcd_requests: Counter,
     partners: Gauge,
+    reachable: Gauge,
     cordoned: Gauge,
     unusable: Gauge,
     capacity_low: Gauge,
@@ -225,6 +227,7 @@ impl Default for Metrics {
             unrecorded_members: "Members whose record the arbiter has lost, so that they cannot fail over",
             etcd_requests: "Requests sent to etcd, with resends and status probes",
             partners: "Other hosts in the cell of this one",
+            reachable: "Whether other agents reach the peer port of this host, if any runs",
             cordoned: "Whether this host refuses new matches",
             unusable: "Whether this host cannot run matches",
             capacity_low: "Whether the compatibility class of this host refuses new matches, or will soon",
@@ -400,6 +403,7 @@ impl Metrics {
         set_gauge(&self.unrecorded_members, sample.unrecorded_member_count);
         self.etcd_requests.inner().fetch_max(sample.etcd_request_count, Ordering::Relaxed);
         set_gauge(&self.partners, sample.partner_count);
+        set_gauge(&self.reachable, sample.is_reachable);
         set_gauge(&self.cordoned, sample.is_cordoned);
         set_gauge(&self.unusable, sample.is_unusable);
         set_gauge(&self.capacity_low, sample.is_capacity_low);

@@ -108,10 +108,16 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
     if !must_converge {
         if state.upgrade_gate.is_open() {
             state.read_host(&state.host_name).await.map_err(hide_cause)?;
-            return Ok("ok\n");
+        } else if let Err(reason) = state.try_open_upgrade_gate().await.map_err(hide_cause)? {
+            return refuse(reason);
         }
-        let verdict = state.try_open_upgrade_gate().await.map_err(hide_cause)?;
-        return verdict.map_or_else(refuse, |()| Ok("ok\n"));
+        // This comes last, since it also fails for about a second after each start.
+        return match state.node.get_membership().is_reachable() {
+            true => Ok("ok\n"),
+            false => refuse(
+                "no other agent reaches this one; open the port of peer_address for UDP and TCP",
+            ),
+        };
     }
     let registered_hosts = state.read_all_hosts().await.map_err(hide_cause)?;
     let known_hosts = state.node.get_membership().list_hosts();
@@ -164,6 +170,7 @@ async fn encode_metrics(state: &ApiState) -> Bytes {
         unrecorded_member_count: replicas.iter().filter(|replica| replica.is_record_lost).count(),
         etcd_request_count: state.arbiter.count_etcd_requests(),
         partner_count: state.node.get_membership().count_partners(),
+        is_reachable: state.node.get_membership().is_reachable(),
         is_cordoned: record.is_cordoned,
         is_unusable: record.fault.is_some(),
         is_capacity_low: state.node.get_membership().is_capacity_low(),

@@ -4,6 +4,7 @@ mod heartbeats;
 pub(crate) mod host_check;
 pub(crate) mod host_name;
 pub(crate) mod probe;
+mod reachability;
 pub(crate) mod registry;
 mod shared;
 
@@ -129,6 +130,7 @@ impl Membership {
             faults: parking_lot::Mutex::default(),
             isolated_agents: parking_lot::Mutex::default(),
             record_revisions: parking_lot::Mutex::default(),
+            reachability: parking_lot::Mutex::default(),
             link_pool,
             record_changed: Notify::new(),
             registration_lost: Notify::new(),
@@ -148,6 +150,7 @@ impl Membership {
         let arbiter = arbiter.create_advisory_client();
         let mut follower = HostListFollower::new(shared.clone(), arbiter.clone());
         follower.join_cluster().await?;
+        shared.sample_reachability();
         work.tasks.spawn(follower.follow_host_list());
         work.tasks.spawn(registry::renew_liveness(shared.clone(), arbiter.clone()));
         work.tasks.spawn(registry::publish_record_changes(shared.clone(), arbiter.clone()));
@@ -335,6 +338,15 @@ impl Membership {
         self.work.shared.lock_placement().find_heard_host(name)
     }
 
+    pub(crate) fn record_accepted_link(&self) {
+        self.work.shared.reachability.lock().has_accepted_link = true;
+    }
+
+    /// Returns false if partners run, and none has reached this agent by UDP and TCP since its start, or by UDP lately.
+    pub fn is_reachable(&self) -> bool {
+        self.work.shared.reachability.lock().is_reachable()
+    }
+
     /// Returns the number of registered hosts.
     pub fn count_hosts(&self) -> usize {
         // This is called for each changed status, so it must not delay the heartbeat thread.
@@ -423,6 +435,7 @@ async fn maintain_partners(shared: Arc<Shared>, arbiter: Arbiter) {
             shared.lock_detector().sample_shards(read_host_time(), |it| arbiter.is_answering(it));
             let isolated_agents = shared.lock_placement().list_isolated_agents().collect();
             *shared.isolated_agents.lock() = isolated_agents;
+            shared.sample_reachability();
             tokio::time::sleep(PARTNER_MAINTENANCE_INTERVAL).await;
         }
         let mut partners: Vec<_> = shared.lock_placement().list_partners().cloned().collect();

@@ -10,6 +10,7 @@ use understudy_core::placement::Placement;
 use understudy_network::link::LinkPool;
 use understudy_protocol::ids::{AgentId, Revision};
 
+use super::reachability::Reachability;
 use crate::clock::read_host_time;
 
 /// The part of a host that has failed.
@@ -33,6 +34,7 @@ pub(super) struct Shared {
     pub isolated_agents: parking_lot::Mutex<BTreeMap<AgentId, u16>>,
     /// The revision at which the record of each registered agent was last read.
     pub record_revisions: parking_lot::Mutex<HashMap<AgentId, Revision>>,
+    pub reachability: parking_lot::Mutex<Reachability>,
     pub link_pool: LinkPool,
     /// Requests a write of the host record.
     pub record_changed: Notify,
@@ -46,6 +48,13 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    pub fn sample_reachability(&self) {
+        let placement = self.lock_cached_placement();
+        let (hears_partner, has_live_partner) =
+            (placement.hears_partner(), placement.has_live_partner());
+        self.reachability.lock().record_sample(read_host_time(), hears_partner, has_live_partner);
+    }
+
     pub fn lock_detector(&self) -> MutexGuard<'_, Detector> {
         self.detector.lock().expect("no code panics while it holds the detector lock")
     }

@@ -48,6 +48,7 @@ const RETIREMENT_TIMEOUT: Duration = Duration::from_millis(400);
 pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
     loop {
         tokio::spawn(serve_link(host.clone(), listener.accept_link().await));
+        host.membership.record_accepted_link();
     }
 }
 

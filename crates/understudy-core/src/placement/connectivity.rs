@@ -75,6 +75,16 @@ impl Placement {
             .filter(|&(_, mask)| mask != 0)
     }
 
+    /// Returns whether heartbeats pass in both directions between this host and a partner.
+    pub fn hears_partner(&self) -> bool {
+        self.list_partner_hosts().any(Host::is_heard)
+    }
+
+    /// Returns whether a partner has a liveness record, whether or not its heartbeats arrive.
+    pub fn has_live_partner(&self) -> bool {
+        self.list_partner_hosts().any(Host::has_liveness)
+    }
+
     /// Replaces the set of `agents` to which this host cannot open a link. If it has every partner
     /// that is heard, the fault is probably on this host, which is then marked instead.
     pub fn set_failing_links(&mut self, agents: &[AgentId]) {

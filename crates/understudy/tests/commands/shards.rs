@@ -15,7 +15,8 @@ use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_operator::AgentConfig;
 use understudy_operator::gateway::GatewayConfig;
 use understudy_protocol::gateway::GatewayRecord;
-use understudy_protocol::records::{MatchRecord, StoredRecord};
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord, StoredRecord};
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 use crate::api::create_curl_command;
@@ -205,6 +206,32 @@ async fn readiness_fails_under_a_space_alarm_and_without_a_registration() {
         std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 503")
     };
     wait_until(is_gateway_unready, TIMEOUT);
+}
+
+/// The partner exists only as its records, as it does for an agent behind a firewall.
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_agent_is_not_ready_while_no_live_partner_reaches_it() {
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+    let cluster =
+        TestCluster::start_cluster(&format!("--hosts 1 --etcd {}", etcd.get_endpoints()[0]));
+    let fetch_text = |request| expect_success(&mut create_curl_command(&cluster, request, ""));
+    wait_until(|| fetch_text("GET /readyz").ends_with("200"), TIMEOUT);
+
+    let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let arbiter = cluster.connect_arbiter().await;
+    let mut partner = arbiter.get_record::<HostRecord>("host-1").await.unwrap().unwrap().value;
+    let identity = &mut partner.identity;
+    (identity.agent, identity.name) = (AgentId(1), "partner".into());
+    identity.peer_address = silent_socket.local_addr().unwrap();
+    let liveness = HostLiveness { agent: identity.agent, load: Default::default() };
+    arbiter.put_record("partner", &liveness).await.unwrap();
+    arbiter.put_record("partner", &partner).await.unwrap();
+    cluster.signal_host("host-1", Signal::KILL);
+    cluster.restart_dead_agents();
+    let readiness = fetch_text("GET /readyz");
+    assert!(readiness.contains("no other agent reaches this one"), "{readiness}");
+    assert!(fetch_text("GET /metrics").contains("understudy_reachable 0\n"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
