@@ -16,8 +16,11 @@ RESTART_SECONDS = 8
 
 # The time between the failures of the step `second-rack`.
 SECOND_RACK_DELAY_SECONDS = 15
-# The time between the snapshots of the step `restore` and the restore.
-SNAPSHOT_AGE_SECONDS = 15
+# The time between the snapshots of the step `restore` and the restore. With 60,000 matches,
+# the members of shard 0 need up to 29 s to save, download and unpack theirs.
+SNAPSHOT_AGE_SECONDS = 35
+# The time that the load runs on after the step `restore`, so that it outlives the recovery.
+RECOVERY_SECONDS = 20
 
 FAILURE_STEPS = ("host", "rack", "leader", "second-rack", "two-racks", "zone")
 STEPS = ("quiet", "pauses", "restore", *FAILURE_STEPS)
@@ -99,6 +102,7 @@ class Plan:
             if step == "restore":
                 schedule.restore_offset_seconds = schedule.duration_seconds + SNAPSHOT_AGE_SECONDS
                 schedule.duration_seconds = schedule.restore_offset_seconds + self.step_seconds
+                schedule.duration_seconds += RECOVERY_SECONDS
                 continue
             if step not in FAILURE_STEPS:
                 schedule.duration_seconds += self.step_seconds // 2
