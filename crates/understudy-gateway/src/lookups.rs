@@ -96,7 +96,7 @@ mod tests {
 
     #[test]
     fn omits_addresses_without_a_route_if_another_has_one() {
-        let [ipv6, ipv4] = ["fd77::1", "10.77.0.1"].map(|text| text.parse().unwrap());
+        let [ipv6, ipv4] = ["fd77::1", "10.1.0.1"].map(|text| text.parse().unwrap());
         assert_eq!(select_routable_addresses(vec![ipv6, ipv4], |ip| ip.is_ipv4()), [ipv4]);
         assert_eq!(select_routable_addresses(vec![ipv6], |ip| ip.is_ipv4()), [ipv6]);
     }
