@@ -19,6 +19,8 @@ import type { Address } from "./wire.js";
 const LINGER_TIMEOUT = 5000;
 const LEAVE_TIMEOUT = 5000;
 const LEAVE_RETRY_INTERVAL = 200;
+/** A ping asks for an acknowledgement within this time. */
+const MAX_ACKNOWLEDGEMENT_DELAY = 1000;
 
 /** Why a session is over. After `match_ended_incomplete`, its last updates may be missing. */
 export type DisconnectReason = CloseReason | "join_timeout" | "silence_timeout" | "match_ended_incomplete";
@@ -114,10 +116,11 @@ export class Connection {
     this.#lingerDeadline ??= now + LINGER_TIMEOUT;
   }
 
-  handlePacket(now: number, path: Path, source: Address, bytes: Uint8Array): void {
+  /** Returns whether the packet shows that those of the client arrive, which an update by itself does not. */
+  handlePacket(now: number, path: Path, source: Address, bytes: Uint8Array): boolean {
     const state = this.#paths.get(path);
     const packet = this.disconnectReason ? undefined : this.#codec.decodePacket(bytes);
-    if (!state || !packet) return;
+    if (!state || !packet) return false;
     const activeState = this.#activePath && this.#paths.get(this.#activePath);
     const isActivePathSilent = now - (activeState?.heardAt ?? -Infinity) >= FAST_RETRY_INTERVAL;
     state.isValidated = true;
@@ -132,6 +135,7 @@ export class Connection {
         this.#sendRequest(now, path, { type: "ping", destination: source, isSearch: false });
       }
     }
+    return packet.type !== "data" || this.#discovery.getPathSilence(now) < MAX_ACKNOWLEDGEMENT_DELAY;
   }
 
   #handleLocateAnswer(now: number, answer: LocateReply["answer"]): void {

@@ -10,6 +10,8 @@ const LINK_COUNT = 2;
 const KEEPALIVE_INTERVAL = 2000;
 /** A relay is given up if it has not opened, or has not answered a keepalive, within this time. */
 const ANSWER_TIMEOUT = 4000;
+/** While no agent answers through either relay, the inactive one is replaced at this interval. They answer in a freeze. */
+const ROTATION_INTERVAL = 3000;
 /** The delay before the next attempt doubles between these bounds, once every relay has failed. */
 const MIN_RECONNECT_DELAY = 50;
 const MAX_RECONNECT_DELAY = 2000;
@@ -48,6 +50,7 @@ export class RelaySet {
   readonly #reportActivity: () => void;
   #failureCount = 0;
   #connectAt = 0;
+  #rotateAt = Infinity;
 
   /** A single URL gets both links, since it may be that of a load balancer. */
   constructor(
@@ -69,7 +72,7 @@ export class RelaySet {
 
   getDeadline(): number {
     const deadlines = [...this.#links].flatMap((link) => [link.answerDeadline, link.keepaliveAt]);
-    return Math.min(...deadlines, this.#links.size < LINK_COUNT ? this.#connectAt : Infinity);
+    return Math.min(...deadlines, this.#rotateAt, this.#links.size < LINK_COUNT ? this.#connectAt : Infinity);
   }
 
   maintainLinks(now: number): void {
@@ -83,6 +86,7 @@ export class RelaySet {
         this.#connection.validatePath(link);
       }
     }
+    if (this.#rotateAt <= now) this.#rotateLinks(now);
     while (this.#links.size < LINK_COUNT && this.#connectAt <= now)
       this.#openLink(now, this.#idleUrls.shift() as string);
   }
@@ -91,12 +95,24 @@ export class RelaySet {
     for (const link of this.#links) this.#dropLink(0, link);
   }
 
+  /** A relay answers keepalives itself, also if it has lost its path to the agents. */
+  #rotateLinks(now: number): void {
+    this.#rotateAt = Infinity;
+    for (const link of this.#links) {
+      if (link !== this.#connection.activePath && link.socket.readyState === link.socket.OPEN) {
+        this.#dropLink(now, link);
+        this.#connectAt = now;
+      }
+    }
+  }
+
   #openLink(now: number, url: string): void {
     const link = new RelayLink(now, url, new this.#webSocketClass(url, SUBPROTOCOL));
     this.#links.add(link);
     link.socket.binaryType = "arraybuffer";
     link.socket.onopen = () => {
       link.keepaliveAt = 0;
+      this.#rotateAt = performance.now() + ROTATION_INTERVAL;
       link.answerDeadline = Infinity;
       this.#connection.addPath(link);
       this.#reportActivity();
@@ -119,7 +135,10 @@ export class RelaySet {
     this.#failureCount = 0;
     try {
       const source = reader.readAddress();
-      if (source !== undefined) this.#connection.handlePacket(performance.now(), link, source, reader.readBytes());
+      const now = performance.now();
+      if (source !== undefined && this.#connection.handlePacket(now, link, source, reader.readBytes())) {
+        this.#rotateAt = now + ROTATION_INTERVAL;
+      }
     } catch (error) {
       if (!(error instanceof DecodeError)) throw error;
     }

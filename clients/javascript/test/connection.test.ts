@@ -48,8 +48,9 @@ function createFixture() {
     const counters = new Writer().writeInteger(1, 5).writeInteger(++packetNumber, 6).getBytes();
     const header = Uint8Array.of(type, ...HASH.subarray(16, 24), ...counters);
     const ciphertext = gcm(KEY, Uint8Array.of(0, ...counters), header).encrypt(Uint8Array.from(body));
-    connection.handlePacket(now, path, AGENT, concatBytes(header, ciphertext));
+    const isAnswer = connection.handlePacket(now, path, AGENT, concatBytes(header, ciphertext));
     connection.transmitPackets(now);
+    return isAnswer;
   };
   deliverPacket(0, paths[0], AGENT_DATA, EMPTY_DATA_BODY);
   assert(connection.isConnected);
@@ -73,6 +74,14 @@ await test("changes its path only once the active one is silent or gone", () => 
   assert.equal(connection.activePath, paths[1]);
   connection.removePath(paths[1]);
   assert.equal(connection.activePath, paths[0]);
+});
+
+await test("takes updates for no answers once its own packets stay unacknowledged", () => {
+  const { connection, paths, deliverPacket } = createFixture();
+  connection.inputs.pushFrame(Uint8Array.of(1));
+  assert(deliverPacket(100, paths[0], AGENT_DATA, EMPTY_DATA_BODY));
+  assert(!deliverPacket(1200, paths[0], AGENT_DATA, EMPTY_DATA_BODY));
+  assert(deliverPacket(1300, paths[0], CHALLENGE, [7, 0, 0, 0, 0, 0, 0, 0]));
 });
 
 await test("ends a silent session at its timeout, and always has a later deadline until then", () => {
