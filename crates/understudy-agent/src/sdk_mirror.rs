@@ -194,6 +194,10 @@ fn merge_report(
     {
         return;
     }
+    // Only a ready program awaits a report. This one may have replaced the report of its `Ready`.
+    if report.state == GameServerState::Allocated && report.awaited_version.is_some() {
+        lifecycle.release_allocation();
+    }
     (lifecycle.sdk_version, lifecycle.allocation_count) = (report.version, report.allocation_count);
     lifecycle.is_exiting |=
         report.state == GameServerState::Shutdown && lifecycle.phase != Phase::Shutdown;
@@ -288,6 +292,21 @@ mod tests {
             lifecycle.phase = phase;
             assert_eq!(exchange_report(&mut lifecycle, &report), expected_update);
             assert_eq!(lifecycle.phase, expected_phase);
+        }
+    }
+
+    #[test]
+    fn an_allocation_by_the_program_ends_the_previous_one_although_its_ready_was_not_stored() {
+        let text = r#"{"phase":"allocated","allocation_count":1,"allocation":"duel/key"}"#;
+        let mut lifecycle: Lifecycle = serde_json::from_str(text).unwrap();
+        for (version, awaited_version, expected_key) in
+            [(3, None, Some("duel/key")), (5, Some(5), None)]
+        {
+            let report = create_report(version, GameServerState::Allocated, 1);
+            exchange_report(&mut lifecycle, &SdkReport { awaited_version, ..report });
+            let stored = serde_json::to_value(&lifecycle).unwrap();
+            assert_eq!(stored["allocation"].as_str(), expected_key);
+            assert_eq!(stored["former_allocations"][0] == "duel/key", expected_key.is_none());
         }
     }
 }

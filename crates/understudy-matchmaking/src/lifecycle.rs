@@ -159,6 +159,14 @@ impl Lifecycle {
         self.origin.is_some() && !self.is_unverified
     }
 
+    /// Makes a retry of the current allocation a conflict, since the program has returned the match.
+    pub fn release_allocation(&mut self) {
+        self.former_allocations.extend(self.allocation.take());
+        let excess_count =
+            self.former_allocations.len().saturating_sub(MAX_FORMER_ALLOCATION_COUNT);
+        self.former_allocations.drain(..excess_count);
+    }
+
     pub(crate) fn list_allocations(&self) -> impl Iterator<Item = &String> {
         self.former_allocations.iter().chain(&self.allocation)
     }
@@ -197,10 +205,7 @@ impl Lifecycle {
             (Phase::Allocated, Phase::Ready | Phase::Reserved) if !self.is_unverified => {
                 let origin = self.origin.as_ref();
                 next.slot = origin.map(|origin| origin.format_slot_name(match_name));
-                next.former_allocations.extend(next.allocation.take());
-                let excess_count =
-                    next.former_allocations.len().saturating_sub(MAX_FORMER_ALLOCATION_COUNT);
-                next.former_allocations.drain(..excess_count);
+                next.release_allocation();
                 next.ready_at = None;
                 if next.slot.is_some() && !next.are_allocated_attributes_bounded() {
                     next.phase = Phase::Shutdown;

@@ -97,7 +97,7 @@ impl PendingEvents {
             }
             return;
         }
-        if !link.queues.has_inputs && has_admitted_input {
+        if !link.queues.has_inputs && has_admitted_input && !link.is_over_input_rate() {
             link.queues.has_inputs = true;
             self.input_players.push_back(player);
             self.has_gateway_input |= link.identity.is_gateway();
@@ -222,6 +222,7 @@ impl PlayerSessions {
             let could_extend_window = link.can_extend_window();
             let previous_deadline = link.inputs.get_acknowledgement_deadline();
             while written_bytes < max_bytes
+                && !link.is_over_input_rate()
                 && self.input_windows.admits_input(link, unconsumed_bytes)
             {
                 match write_next_input(writer, player, link) {
@@ -230,7 +231,7 @@ impl PlayerSessions {
                     }
                     None => link.leave_reason = Some(CloseReason::ProtocolViolation),
                 }
-                link.charge_rate_limit(self.now);
+                link.charge_input_rate(self.now);
             }
             // The client would otherwise learn of the extension only at its next ping.
             if !could_extend_window && link.can_extend_window() {
@@ -243,7 +244,9 @@ impl PlayerSessions {
                 &mut self.input_windows,
                 unconsumed_bytes,
             );
-            if link.inputs.get_acknowledgement_deadline() != previous_deadline {
+            if link.inputs.get_acknowledgement_deadline() != previous_deadline
+                || link.is_over_input_rate()
+            {
                 self.schedule.update_link(self.now, player, link);
             }
         }

@@ -68,10 +68,10 @@ pub(super) const BLOCKED_SENDER_BYTES: u64 = STREAM_WINDOW_BYTES / 4 * 3;
 /// virtual kernel bounds that of a gateway, but the prefixes of short frames can take it beyond this.
 const MAX_SUSTAINED_BACKLOG_BYTES: u64 = 1 << 20;
 
-/// The cost of a packet, an input or a retransmission: a player gets 50,000 of them a second.
+/// The cost of a packet or a retransmission: a player gets 50,000 of them a second, and as many inputs.
 const RATE_LIMIT_COST: Duration = Duration::from_micros(20);
 
-/// Packets are dropped while a player is this far ahead of its rate: a burst of 10,000.
+/// Packets are dropped, or inputs wait, while a player is this far ahead of their rate: a burst of 10,000.
 const RATE_LIMIT_BURST: Duration = Duration::from_millis(200);
 
 fn compute_next_check(now: HostTime, interval: Duration) -> HostTime {
@@ -134,6 +134,10 @@ pub(super) struct Link {
     pub(super) replay_window: ReplayWindow,
     /// The time up to which the player has used its rate.
     rate_used_until: HostTime,
+    /// The same for inputs. A packet can have hundreds, so they must not use up the rate of acknowledgements and pings.
+    input_rate_used_until: HostTime,
+    /// Present while inputs wait for their rate.
+    inputs_resume_at: Option<HostTime>,
     pub(super) unreachable_report: Option<UnreachableReport>,
     /// In standby, it only holds the position that the player has reported.
     pub(super) updates: StreamSender,
@@ -190,6 +194,8 @@ impl Link {
             next_challenge_at: now,
             replay_window: ReplayWindow::default(),
             rate_used_until: now,
+            input_rate_used_until: now,
+            inputs_resume_at: None,
             unreachable_report: None,
             updates: StreamSender::new(0, 0),
             history_check: HistoryCheck::default(),
@@ -320,6 +326,17 @@ impl Link {
         self.rate_used_until = self.rate_used_until.max(now) + RATE_LIMIT_COST;
     }
 
+    pub(super) fn charge_input_rate(&mut self, now: HostTime) {
+        self.input_rate_used_until = self.input_rate_used_until.max(now) + RATE_LIMIT_COST;
+        let excess = (self.input_rate_used_until - now).saturating_sub(RATE_LIMIT_BURST);
+        self.inputs_resume_at = (!excess.is_zero()).then(|| now + excess);
+    }
+
+    /// The window bounds the final inputs of a leaving player, whose timers may not run.
+    pub(super) fn is_over_input_rate(&self) -> bool {
+        self.inputs_resume_at.is_some() && self.leave_reason.is_none()
+    }
+
     /// Before `MachineVersion::Third`, only a consumed input shows that the program has accepted.
     pub(super) fn is_accepted_connection(&self) -> bool {
         self.transport == Transport::Tcp
@@ -424,10 +441,14 @@ impl Link {
     }
 
     pub(super) fn get_next_deadline(&self) -> HostTime {
-        [self.get_control_deadline(), self.updates.get_retransmission_deadline()]
-            .into_iter()
-            .flatten()
-            .fold(self.next_check_at, HostTime::min)
+        [
+            self.get_control_deadline(),
+            self.updates.get_retransmission_deadline(),
+            self.inputs_resume_at,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.next_check_at, HostTime::min)
     }
 
     /// Returns the counts to replicate. A healthy player reaches a count of 1, so that is not logged.
@@ -470,6 +491,7 @@ impl Link {
 
     pub(super) fn handle_timeout(&mut self, now: HostTime) {
         self.updates.handle_timeout(now);
+        self.inputs_resume_at.take_if(|resume_at| *resume_at <= now);
         if now < self.next_check_at {
             return;
         }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use understudy_protocol::player::message::decode_client_data;
 use understudy_protocol::player::packet::{PacketHeader, SessionKey};
-use understudy_protocol::player::{MAX_COUNTED_SILENCE, SessionId};
+use understudy_protocol::player::{MAX_COUNTED_SILENCE, MAX_SESSION_COUNT, SessionId};
 use understudy_protocol::time::HostTime;
+use understudy_protocol::token::TokenClaims;
 
 /// The silences that count as a report. A player that stays deaf stops counting, so that it cannot
 /// cause one takeover after another. A client that hears only the agent of the backup reports at most the limit.
@@ -112,8 +113,8 @@ impl UnreachableReport {
         })
     }
 
-    fn is_conclusive(&self, session_count: usize) -> bool {
-        match session_count {
+    fn is_conclusive(&self, player_count: usize) -> bool {
+        match player_count {
             1 => {
                 self.last_at - self.first_at >= SINGLE_PLAYER_REPORTING_DURATION
                     || self.last_at - self.lossless_since >= LOSSLESS_REPORTING_DURATION
@@ -132,11 +133,21 @@ struct EndedSessionReport {
     report: Option<UnreachableReport>,
 }
 
+/// The sessions that count as one player.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Voter {
+    PlayerId(u64),
+    /// One of a token without a session limit, with which a relay or a proxy serves many players.
+    Session(usize),
+}
+
 /// The latest count of the reports.
 #[derive(Debug, Default)]
 pub(super) struct ReachabilityMonitor {
     next_evaluation_at: HostTime,
     uncounted_report_count: usize,
+    /// The storage of a count, with an entry for each session.
+    votes: Vec<(Voter, Option<UnreachableReport>)>,
     unreachable_until: HostTime,
     /// The unanswered joins of gateways since the match last had one.
     gateway_joins: Option<JoinSeries>,
@@ -224,11 +235,12 @@ impl ReachabilityMonitor {
         Some(())
     }
 
-    /// Counts the `reports` of `session_count` players, unless that was just done.
-    pub(super) fn evaluate_reports(
+    /// Counts the `reports` of `session_count` sessions, unless that was just done. A player reports if most of its
+    /// sessions do.
+    pub(super) fn evaluate_reports<'a>(
         &mut self,
         now: HostTime,
-        reports: impl Iterator<Item = Option<UnreachableReport>>,
+        reports: impl Iterator<Item = (&'a TokenClaims, Option<UnreachableReport>)>,
         session_count: usize,
     ) {
         self.uncounted_report_count += 1;
@@ -239,12 +251,27 @@ impl ReachabilityMonitor {
         }
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
         self.uncounted_report_count = 0;
-        let (report_count, last_at) = (reports.flatten())
-            .filter(|report| now < report.expires_at && report.is_conclusive(session_count))
-            .fold((0, HostTime(0)), |(count, last_at), report| {
-                (count + 1, last_at.max(report.last_at))
-            });
-        let has_majority = 2 * report_count > session_count;
+        self.votes.clear();
+        self.votes.extend(reports.enumerate().map(|(index, (claims, report))| {
+            let is_shared = claims.session_limit as usize >= MAX_SESSION_COUNT;
+            (
+                if is_shared { Voter::Session(index) } else { Voter::PlayerId(claims.player_id) },
+                report,
+            )
+        }));
+        self.votes.sort_unstable_by_key(|(voter, _)| *voter);
+        let players = self.votes.chunk_by(|first, second| first.0 == second.0);
+        let (player_count, mut report_count, mut last_at) =
+            (players.clone().count(), 0, HostTime(0));
+        for sessions in players {
+            let reports = (sessions.iter().filter_map(|(_, report)| *report))
+                .filter(|report| now < report.expires_at && report.is_conclusive(player_count));
+            if 2 * reports.clone().count() > sessions.len() {
+                report_count += 1;
+                last_at = reports.map(|report| report.last_at).fold(last_at, HostTime::max);
+            }
+        }
+        let has_majority = 2 * report_count > player_count;
         // The packet that ends one series also causes a count, which must not extend the others.
         self.unreachable_until = if has_majority { last_at + REPORT_LIFETIME } else { now };
     }

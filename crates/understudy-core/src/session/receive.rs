@@ -239,10 +239,10 @@ impl PlayerSessions {
                 idle_check_count,
             );
             if previous_report.or(link.unreachable_report).is_some() {
-                let reports = self.links.get_values().iter().map(|link| link.unreachable_report);
+                let links = self.links.get_values().iter().filter(|it| !it.identity.is_gateway());
                 self.reachability.evaluate_reports(
                     now,
-                    reports,
+                    links.map(|link| (&link.identity.claims, link.unreachable_report)),
                     self.replicated.get_player_count(),
                 );
             }

@@ -212,3 +212,16 @@ fn the_acknowledgement_that_a_lingering_close_awaits_is_requested_and_logged_at_
     world.run_for(Duration::from_millis(15));
     assert_eq!(world.get_primary().sessions.replicated.get_backlog_bytes(), 0);
 }
+
+#[test]
+fn a_burst_of_empty_datagrams_waits_for_its_rate_and_delays_no_update() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 1);
+    (0..130_000).for_each(|_| world.players[0].send_input(Some(Vec::new())).unwrap());
+    assert!(!super::failover::watch_reachability(&mut world, Duration::from_secs(2)));
+    let input_count = world.players[0].committed_input_count;
+    assert!((100_000..=110_100).contains(&input_count), "{input_count} inputs in 2 s");
+    world.run_until(Duration::from_secs(1), |world| world.players[0].are_inputs_acknowledged());
+    let gaps = world.players[0].update_times.windows(2).map(|times| times[1] - times[0]);
+    assert!(gaps.clone().max() < Some(Duration::from_millis(100)), "{:?}", gaps.max());
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use understudy_protocol::player::{CloseReason, LocateAnswer};
+use understudy_protocol::player::{CloseReason, LocateAnswer, MAX_SESSION_COUNT};
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::TokenClaims;
 
@@ -139,5 +139,20 @@ fn players_that_hear_neither_member_report_the_primary_at_doubling_intervals() {
             is_reported
         });
         assert_eq!(Vec::from_iter(reported_seconds), [60, 120, 240]);
+    }
+}
+
+#[test]
+fn the_sessions_of_a_player_have_one_vote_and_those_of_a_relay_one_each() {
+    for (session_limit, expected) in [(3, false), (MAX_SESSION_COUNT as u32, true)] {
+        let mut world = World::new(1, Conditions::PERFECT, Behavior::TICKING);
+        let claims = TokenClaims { player_id: 99, expires_at: WallTime(u64::MAX), session_limit };
+        (0..3).for_each(|_| _ = world.add_player_with_token(UDP_PORT, world.issue_token(claims)));
+        world.connect_players(UDP_PORT, 2);
+        world.play_for(Duration::from_secs(1));
+        world.players[..3].iter_mut().for_each(|player| player.is_deaf = true);
+        assert_eq!(watch_reachability(&mut world, Duration::from_secs(5)), expected);
+        world.players[3].is_deaf = true;
+        assert!(watch_reachability(&mut world, DETECTION_TIMEOUT), "limit {session_limit}");
     }
 }
