@@ -19,7 +19,8 @@ Three alternating runs of ten starts on four hosts, with 157,000 system files an
 | Growth of all caches, KiB | 39,058, 39,059, 39,056 | **66, 64, 66** |
 | CPU time of all agents, s | 6.6, 6.4, 6.1 | 4.6, 3.8, 4.2 |
 
-Of that CPU time, 1.9 s are the comparisons of [CR16](CR16-each-start-reads-all-system-files.md).
+Of that CPU time, 1.9 s are the comparisons of [CR16](CR16-each-start-reads-all-system-files.md). Much of the rest was the decoding of each entry for its range of children, in about nine passes on each host.
+The last byte of an entry now tells a file without that: 3.8, 4.4 and 4.1 s against 4.4, 5.0 and 4.9 s, alternately at a load average of 80 to 105. The caches then grew by 82 KiB.
 
 | Option | Verdict |
 |---|---|

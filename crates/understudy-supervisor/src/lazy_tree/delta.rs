@@ -31,7 +31,7 @@ enum Part<'a> {
     Entry(&'a [u8]),
 }
 
-/// The encoded entries of an index, of which the pack list counts as the last. Each range of children starts at 0.
+/// The encoded entries of an index, of which the pack list counts as the last. Each range of children starts at 1.
 struct BlockList<'a> {
     entries: Vec<Cow<'a, [u8]>>,
     /// The range of the entries of each block, and its hash.
@@ -44,6 +44,8 @@ fn replace_child_range(
     create_range: impl FnOnce(u32) -> Range<u32>,
 ) -> Cow<'_, [u8]> {
     let find_range = || {
+        // No range ends at 0, and the entry of each readable file does. That saves most of the decoding.
+        entry.last().filter(|byte| **byte != 0)?;
         let (_, body) = decode_prefix::<(&[u8], FileMetadata)>(entry).ok()?;
         let EntryBody::Children(range) = decode_value(body).ok()? else { return None };
         Some((&entry[..entry.len() - body.len()], range))
@@ -66,7 +68,7 @@ impl<'a> BlockList<'a> {
         let mut block_bytes = Vec::new();
         for position in 0..offsets.len() {
             let entry = index.get(get_offset(position)..get_offset(position + 1))?;
-            let entry = replace_child_range(entry, |child_count| 0..child_count);
+            let entry = replace_child_range(entry, |child_count| 1..child_count.saturating_add(1));
             let is_boundary = XxHash3_64::oneshot(&entry).is_multiple_of(MEAN_BLOCK_ENTRY_COUNT);
             block_bytes.extend_from_slice(&entry);
             entries.push(entry);
