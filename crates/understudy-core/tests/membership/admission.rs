@@ -180,3 +180,14 @@ fn reserves_room_for_the_matches_of_a_draining_host() {
     fleet.exchange_heartbeats(Duration::from_secs(1));
     assert!(!fleet.start_match(0));
 }
+
+#[test]
+fn no_replacement_goes_to_a_cordoned_or_unusable_host() {
+    let mut records = create_records(5, 5);
+    (records[2].is_cordoned, records[3].fault) = (true, Some("the disk is full".into()));
+    let mut fleet = Fleet::new(records, 1);
+    fleet.exchange_heartbeats(Duration::from_secs(5));
+    let purpose = fleet.create_replacement(&[0, 1], 1);
+    assert_eq!(fleet.choose_other_host(0, purpose, &[0], &[1]), Some(4));
+    assert_eq!(fleet.choose_other_host(0, purpose, &[0], &[1, 4]), None);
+}

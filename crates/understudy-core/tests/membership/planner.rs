@@ -78,7 +78,7 @@ fn make_move(fleet: &mut Fleet, members: &mut Vec<usize>, member_count: usize) -
 
 #[test]
 fn moves_from_any_set_end_at_the_least_risk() {
-    for seed in 0..5_000 {
+    for seed in 0..20_000 {
         let random = &mut fastrand::Rng::with_seed(seed);
         let (mut fleet, member_count) = (generate_fleet(random), random.usize(2..=4));
         let all_hosts = Vec::from_iter(0..fleet.records.len());

@@ -114,6 +114,11 @@ fn abort_takes_effect_at_each_stage_of_a_failover() {
         ];
         assert_aborted_by(&run_faults(4, &faults), START + 120);
     }
+    let faults = [
+        plan_fault(START, Primary, Fault::Crash, 0),
+        aim_fault(Stage::SeedingStarted, Seeder, Fault::Abort, 0),
+    ];
+    assert_aborted_by(&run_with_copies(Copies::Pages, 4, &faults), START + 120);
 }
 
 /// Runs `faults` on two hosts, and sends SIGTERM at `START`.

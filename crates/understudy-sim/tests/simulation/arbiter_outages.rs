@@ -5,7 +5,9 @@ use understudy_sim::scenario::{Copies, Direction, Fault, Impairment, Remote, Sta
 use understudy_sim::time::SECOND;
 
 use crate::plans::{PAIR_PARTITION, SETTLED_TIME, START, aim_fault, plan_fault};
-use crate::variants::{assert_each, assert_failovers, assert_freeze, run_choices, run_faults};
+use crate::variants::{
+    assert_each, assert_failovers, assert_freeze, count_failovers, run_choices, run_faults,
+};
 
 const OUTAGE_START: u64 = START + 1_000;
 
@@ -23,7 +25,7 @@ fn check_false_verdicts(outage: Fault, delay: u64) {
         );
         assert_freeze(&outcomes, 350);
         // A claim that was sent during the outage is stored after it.
-        assert_each(&outcomes, |it| it.takeover_count <= 1 && it.member_hosts.len() >= 2);
+        assert_each(&outcomes, |it| count_failovers(it) <= 1 && it.member_hosts.len() >= 2);
     }
 }
 
@@ -78,7 +80,9 @@ fn follower_takes_over_from_a_claimant_that_loses_the_arbiter_before_the_reply()
                 run_choices(&[copies], 5, &faults, |it| it.matches[0].player_count = player_count);
             assert_freeze(&outcomes, 3_000);
             assert_each(&outcomes, |it| {
-                it.takeover_count > 0 && it.list_changes()[0].stored_at < 3 * SECOND
+                (1..=2).contains(&it.takeover_count)
+                    && count_failovers(it) <= 3
+                    && it.list_changes()[0].stored_at < 3 * SECOND
             });
         }
     }

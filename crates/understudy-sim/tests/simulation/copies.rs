@@ -30,6 +30,7 @@ fn copy_of_a_withdrawn_repair_is_continued_for_the_next_spare() {
         // The reports of players would make the follower take over when it returns.
         scenario.matches[0].player_count = 0;
     });
+    assert_each(&outcomes, |it| it.takeover_count == 0);
     assert_each(&outcomes, |it| it.page_bytes.foreground > MEMORY_BYTES / 2);
     assert_each(&outcomes, |it| it.page_bytes.since_first_fault <= MEMORY_BYTES + 2 * MEBIBYTE);
 }
@@ -42,6 +43,7 @@ fn copy_of_a_withdrawn_repair_is_continued_while_players_report_the_freeze() {
             plan_fault(5_100, target, Fault::Pause, 1_400),
         ];
         let outcomes = run_variants(12, &faults, configure_slow_link);
+        assert_each(&outcomes, |it| it.page_bytes.foreground > MEMORY_BYTES / 2);
         assert_each(&outcomes, |it| it.page_bytes.since_first_fault <= MEMORY_BYTES + 2 * MEBIBYTE);
     }
 }

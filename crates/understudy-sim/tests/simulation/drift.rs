@@ -32,6 +32,7 @@ fn member_that_differs_from_two_others_is_repaired() {
                 let is_counted =
                     it.drift_count > 0 || (target == Spare && fault != Fault::DamageMemory);
                 is_counted
+                    && it.drift_count <= 1
                     && it.page_bytes.since_first_fault > 0
                     && (it.undecided_count, it.takeover_count) == (0, u64::from(target == Primary))
             });
@@ -132,7 +133,7 @@ fn outvoted_primary_is_replaced_after_an_arbiter_outage() {
             plan_fault(DAMAGE_TIME, Primary, Fault::ArbiterOutage, outage_milliseconds),
             plan_fault(DAMAGE_TIME + 10, Primary, fault, 0),
         ];
-        assert_majority_wins(&run_layouts(&THREE_OR_FOUR_MEMBERS, &faults));
+        assert_outvoted(&run_layouts(&THREE_OR_FOUR_MEMBERS, &faults), Primary);
     }
 }
 
@@ -143,7 +144,7 @@ fn outvoted_primary_does_not_compete_with_the_delayed_claim_of_its_successor() {
             plan_fault(DAMAGE_TIME, Primary, fault, 0),
             aim_after_damage(Stage::ClaimSent, plan_fault(0, Primary, Fault::ArbiterOutage, 3_000)),
         ];
-        assert_majority_wins(&run_layouts(&THREE_OR_FOUR_MEMBERS, &faults));
+        assert_outvoted(&run_layouts(&THREE_OR_FOUR_MEMBERS, &faults), Primary);
     }
 }
 
@@ -164,8 +165,7 @@ fn vote_waits_until_all_have_run_a_long_step() {
         let outcomes = run_with_plan(&THREE_OR_FOUR_MEMBERS, &faults, |plan| {
             plan.slow_tick = Some((tick, 2 * SECOND));
         });
-        assert_intact_primary(&outcomes);
-        assert_each(&outcomes, |it| it.undecided_count == 0);
+        assert_outvoted(&outcomes, Primary);
     }
 }
 
@@ -177,7 +177,7 @@ fn vote_on_output_waits_for_a_paused_member() {
                 plan_fault(DAMAGE_TIME, Spare, Fault::Pause, pause_milliseconds),
                 plan_fault(DAMAGE_TIME + 100, target, Fault::Drift, 0),
             ];
-            assert_majority_wins(&run_layouts(&THREE_MEMBERS, &faults));
+            assert_outvoted(&run_layouts(&THREE_MEMBERS, &faults), target);
         }
     }
 }
@@ -190,6 +190,7 @@ fn vote_on_output_waits_at_most_15_s_for_a_dead_member() {
     ];
     let outcomes = run_layouts(&[(4, Copies::Three)], &faults);
     assert_intact_primary(&outcomes);
+    assert_each(&outcomes, |it| (it.drift_count, it.takeover_count) == (1, 0));
     assert_freeze(&outcomes, 15_500);
 }
 
@@ -324,7 +325,7 @@ fn copy_of_a_damaged_primary_does_not_outvote_the_absent_member_that_it_replaces
             plan_fault(DAMAGE_TIME, Spare, fault, milliseconds),
             plan_fault(DAMAGE_TIME + 10, Primary, Fault::DamageMemory, 0),
         ];
-        assert_majority_wins(&run_with_late_detection(&THREE_OR_FOUR_MEMBERS, &faults));
+        assert_outvoted(&run_with_late_detection(&THREE_OR_FOUR_MEMBERS, &faults), Primary);
     }
 }
 
@@ -338,7 +339,7 @@ fn planned_move_does_not_replace_the_intact_replicas_with_copies_of_a_damaged_pr
                 plan_fault(DAMAGE_TIME + 10, target, migration, 3_000),
             ];
             let layouts = [(5, Copies::Three), (5, Copies::Four)];
-            assert_intact_primary(&run_with_late_detection(&layouts, &faults));
+            assert_majority_wins(&run_with_late_detection(&layouts, &faults));
         }
     }
 }
@@ -349,7 +350,7 @@ fn member_that_leaves_a_draining_host_votes_first() {
         plan_fault(DAMAGE_TIME, Primary, Fault::DamageMemory, 0),
         plan_fault(DAMAGE_TIME + 10, Spare, Fault::Cordon, 3_000),
     ];
-    assert_majority_wins(&run_with_late_detection(&[(4, Copies::Three)], &faults));
+    assert_outvoted(&run_with_late_detection(&[(4, Copies::Three)], &faults), Primary);
 }
 
 /// The vote waits for a long step only while its member answers.
@@ -377,9 +378,13 @@ fn primary_that_drifts_in_every_tick_can_migrate() {
         let layouts = [Copies::Four, Copies::Three, Copies::Pages].map(|it| (host_count, it));
         assert_each(&run_layouts(&layouts, &faults), |it| {
             let primary = it.records[0].member_hosts[0];
+            let initial_hosts = &it.get_initial_record().member_hosts;
+            let is_exchange =
+                host_count == 3 || destination.is_some_and(|host| initial_hosts.contains(&host));
             it.records.iter().any(|record| {
-                record.stored_at < (DAMAGE_TIME + 16_000) * MILLISECOND
+                record.stored_at < (DAMAGE_TIME + 15_500) * MILLISECOND
                     && !record.member_hosts[..2].contains(&primary)
+                    && (is_exchange || !record.member_hosts.contains(&primary))
                     && destination.is_none_or(|host| record.member_hosts.contains(&host))
             })
         });
@@ -472,7 +477,7 @@ fn backup_that_is_never_idle_takes_over_after_a_vote_on_memory() {
     let outcomes = run_with_plan(&THREE_OR_FOUR_MEMBERS, &faults, |plan| {
         plan.step_duration = plan.tick_interval;
     });
-    assert_majority_wins(&outcomes);
+    assert_outvoted(&outcomes, Primary);
 }
 
 #[test]
@@ -495,5 +500,19 @@ fn outvoted_follower_is_overwritten_after_the_crash_of_the_third_member() {
             plan_fault(DAMAGE_TIME + 100 + delay, Primary, Fault::Crash, 0),
         ];
         assert_freeze(&run_layouts(&[(3, Copies::Four)], &faults), 18_000);
+    }
+}
+
+#[test]
+fn winner_of_a_vote_that_stops_in_any_phase_of_a_tick_delays_the_match_for_at_most_2_s() {
+    for time in (DAMAGE_TIME..DAMAGE_TIME + 50).step_by(5) {
+        let faults = [
+            plan_fault(time, Primary, Fault::Drift, 0),
+            aim_after_damage(Stage::ClaimSent, plan_fault(0, Backup, Fault::StopProcess, 5_000)),
+        ];
+        let outcomes =
+            run_with_plan(&THREE_OR_FOUR_MEMBERS, &faults, |it| it.wakes_on_input = true);
+        assert_intact_primary(&outcomes);
+        assert_freeze(&outcomes, 2_000);
     }
 }

@@ -5,7 +5,7 @@ use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{Copies, Fault, MEBIBYTE, PlannedFault};
 
 use crate::plans::{ISOLATION, plan_fault};
-use crate::variants::{assert_freeze, run_variants};
+use crate::variants::{assert_each, assert_freeze, run_variants};
 use crate::votes::{FOUR_MEMBERS, assert_intact_primary, run_layouts};
 
 /// The time of the fault that changes the members.
@@ -153,4 +153,18 @@ fn reports_of_players_do_not_let_a_damaged_follower_end_a_vote() {
         plan_fault(FAILOVER_TIME, Primary, Fault::Crash, 0),
     ];
     assert_intact_primary(&run_with_three_members((4, 4), 1, &faults));
+}
+
+/// The member on the named host stays until the takeover.
+#[test]
+fn member_in_a_third_rack_replaces_a_former_member_in_the_rack_of_another() {
+    let faults = [
+        plan_fault(FAILOVER_TIME, Backup, Fault::Migrate { destination: Some(3) }, 3_000),
+        plan_fault(3 * FAILOVER_TIME, Primary, Fault::Pause, 300),
+        // The run continues until the copy is complete.
+        plan_fault(6 * FAILOVER_TIME, Primary, Fault::StallTransfers, 0),
+    ];
+    assert_each(&run_with_three_members((6, 3), 64, &faults), |it| {
+        (0..3).all(|rack| it.member_hosts.iter().any(|host| host % 3 == rack))
+    });
 }

@@ -24,7 +24,10 @@ fn gateway_keeps_its_session_through_failovers_and_migrations() {
             let outcomes = run_with_gateway(&[plan_fault(START, target, fault, 2_000)], 1);
             // A silent follower of four may return before it is removed.
             assert_each(&outcomes, |it| {
-                (u64::from(target == Primary)..=1).contains(&count_failovers(it))
+                let may_return = target == Backup
+                    && [Fault::Pause, ISOLATION].contains(&fault)
+                    && it.member_hosts.len() == 4;
+                (u64::from(!may_return)..=1).contains(&count_failovers(it))
             });
             assert_freeze(&outcomes, 150);
         }

@@ -1,6 +1,6 @@
 //! Tests of the behaviour that an open bug prevents. Each must fail with the id of its bug.
 
-use understudy_sim::scenario::Target::{Backup, Primary, Spare};
+use understudy_sim::scenario::Target::{Backup, Member, Primary, Spare};
 use understudy_sim::scenario::{Copies, Fault, Scenario, SpareDamage};
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, Violation, create_spinning_variant};
@@ -8,10 +8,11 @@ use understudy_sim::{Outcome, Violation, create_spinning_variant};
 use crate::fleet::list_late_seeds;
 use crate::isolated_hosts::{plan_arbiter_partition, run_early_crashes};
 use crate::large_matches::check_race_of_members;
-use crate::plans::plan_fault;
+use crate::long_steps::plan_single_preemption;
+use crate::plans::{SETTLED_TIME, plan_fault};
 use crate::quorum_promises::count_losses_after_drift;
 use crate::spares::{START, run_with_replay};
-use crate::variants::{run_choices, run_with_trace};
+use crate::variants::{SEED_COUNT, run_choices, run_with_trace};
 
 /// Like `assert_freeze`, with a message that begins with `issue_id`.
 fn assert_freeze_of_issue(issue_id: &str, outcomes: &[Outcome], max_milliseconds: u64) {
@@ -102,6 +103,36 @@ fn damaged_primary_of_two_members_is_replaced() {
     let faults = [plan_fault(START, Primary, Fault::Drift, 0)];
     let outcomes = run_choices(&[Copies::Two], 3, &faults, |_| {});
     assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "NC1: the damaged copy wins");
+}
+
+/// A preempted result equals no other, so one result stands against one.
+#[test]
+#[should_panic(expected = "DT1: MajorityWins")]
+fn preempted_follower_of_three_members_does_not_let_a_damaged_primary_win() {
+    for (seed, preempted_index) in (0..SEED_COUNT).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut scenario = Scenario::new(seed, 3, plan_single_preemption(3, preempted_index));
+        scenario.matches[0].copies = Copies::Three;
+        match run_with_trace(scenario) {
+            Ok(outcome) => assert!(!outcome.is_primary_damaged, "{outcome:?}"),
+            Err(Violation { property, message, .. }) => panic!("DT1: {property:?}: {message}"),
+        }
+    }
+}
+
+/// No host is free, so the backup exchanges its role with a later member.
+#[test]
+#[should_panic(expected = "DT2: the backup is on the cordoned host")]
+fn migration_of_the_backup_passes_over_a_follower_on_a_cordoned_host() {
+    let faults = [
+        plan_fault(SETTLED_TIME, Member(2), Fault::CordonWithoutDrain, 0),
+        plan_fault(SETTLED_TIME + 1_500, Member(1), Fault::Migrate { destination: None }, 1_000),
+    ];
+    for outcome in run_choices(&[Copies::Four], 4, &faults, |_| {}) {
+        let (backup_host, initial_hosts) =
+            (outcome.member_hosts[1], &outcome.get_initial_record().member_hosts);
+        assert_ne!(backup_host, initial_hosts[2], "DT2: the backup is on the cordoned host");
+        assert_eq!(backup_host, initial_hosts[3]);
+    }
 }
 
 /// Runs the line of `open_failures.jsonl` for `seed` after `configure`, and panics with `issue_id` and the first violation.

@@ -216,17 +216,24 @@ fn uncertified_copy_of_a_damaged_primary_does_not_outvote_the_backup() {
     assert_undecided(&outcomes);
 }
 
-/// The host of one follower is slower, so only that one is preempted.
+/// Plans a long step that a drifted primary skips. The host of one follower is slower, so only that one is preempted.
+pub fn plan_single_preemption(member_count: usize, preempted_index: usize) -> Vec<PlannedFault> {
+    let mut faults = vec![plan_fault(DAMAGE_TIME, Primary, Fault::Drift, 0)];
+    faults.extend((1..member_count).map(|index| {
+        let computation = create_computation(1, 900, index == preempted_index);
+        plan_fault(DAMAGE_TIME, Member(index), computation, 0)
+    }));
+    faults.push(plan_run_length(5_000));
+    faults
+}
+
 #[test]
 fn preempted_follower_does_not_support_a_primary_that_skips_a_long_step() {
     for preempted_index in 1..4 {
-        let mut faults = vec![plan_fault(DAMAGE_TIME, Primary, Fault::Drift, 0)];
-        faults.extend((1..4).map(|index| {
-            let computation = create_computation(1, 900, index == preempted_index);
-            plan_fault(DAMAGE_TIME, Member(index), computation, 0)
-        }));
-        faults.push(plan_run_length(5_000));
-        assert_intact_primary(&run_layouts(&FOUR_MEMBERS, &faults));
+        assert_intact_primary(&run_layouts(
+            &FOUR_MEMBERS,
+            &plan_single_preemption(4, preempted_index),
+        ));
     }
 }
 
@@ -270,4 +277,15 @@ fn successor_that_spins_in_a_released_step_hands_over_to_one_member() {
     assert_each(&outcomes, |it| !it.is_lost);
     // The pause, the hand-over, and with three members the replacement of the stalled one take 1 s each.
     assert_freeze(&outcomes, 3_500);
+}
+
+#[test]
+fn starved_backup_does_not_support_a_damaged_successor_in_a_long_step() {
+    let faults = [
+        plan_fault(DAMAGE_TIME, Backup, Fault::StarveProcess, 20_000),
+        plan_fault(DAMAGE_TIME, Spare, create_computation(1, 900, false), 0),
+        plan_fault(DAMAGE_TIME + 300, Spare, Fault::Drift, 0),
+        plan_run_length(18_000),
+    ];
+    assert_intact_primary(&run_layouts(&THREE_OR_FOUR_MEMBERS, &faults));
 }

@@ -10,8 +10,8 @@ use understudy_sim::{Outcome, StoredRecord, run_scenario};
 
 use crate::plans::{SETTLED_TIME, START, plan_fault};
 use crate::variants::{
-    SEED_COUNT, assert_each, assert_failovers, assert_freeze, assert_reconfigurations, run_faults,
-    run_variants, run_with_copies,
+    SEED_COUNT, assert_each, assert_failovers, assert_freeze, assert_reconfigurations,
+    can_lose_any_domain, run_faults, run_variants, run_with_copies,
 };
 
 const MIGRATION: Fault = Fault::Migrate { destination: None };
@@ -39,7 +39,9 @@ fn migration_keeps_the_members_in_separate_racks() {
     for target in [Primary, Backup] {
         let outcomes = run_in_two_racks(&[plan_fault(START, target, MIGRATION, 1_000)]);
         assert_failovers(&outcomes, 1);
-        assert_each(&outcomes, |it| !it.records.iter().any(is_in_one_rack));
+        assert_each(&outcomes, |it| {
+            it.records.iter().all(|record| can_lose_any_domain(&record.member_hosts, 2))
+        });
     }
 }
 
@@ -67,7 +69,13 @@ fn members_stay_in_the_rack_that_the_operator_has_named() {
         plan_fault(START, Member(1), Fault::Migrate { destination: Some(2) }, 1_000),
         plan_fault(START + 15_000, Host(1), Fault::Pause, 1),
     ];
-    assert_each(&run_in_two_racks(&faults), |it| it.member_hosts[..2] == [0, 2]);
+    let outcomes = run_in_two_racks(&faults);
+    // Another member may leave that rack instead.
+    assert_each(&outcomes, |it| {
+        let changes = it.list_changes();
+        changes.len() <= 2 && changes.iter().all(|record| record.member_hosts[..2] == [0, 2])
+    });
+    assert_each(&outcomes, |it| it.member_hosts[..2] == [0, 2]);
 }
 
 #[test]
@@ -97,7 +105,8 @@ fn plan_spare_on_backup_host() -> Vec<PlannedFault> {
 fn match_has_three_hosts_again_after_its_only_follower_has_stalled() {
     let outcomes = run_faults(3, &plan_spare_on_backup_host());
     assert_each(&outcomes, |it| {
-        it.takeover_count == 0 && it.spare_host.is_some_and(|host| host != it.member_hosts[0])
+        it.takeover_count == 0
+            && (0..3).all(|host| it.member_hosts.contains(&host) || it.spare_host == Some(host))
     });
 }
 
@@ -128,7 +137,8 @@ fn migration_names_only_replicas_with_the_memory_of_the_primary() {
                 let has_moved = it.list_changes().iter().any(|record| {
                     record.cause == ReconfigurationCause::Migration || damaged == Primary
                 });
-                has_moved && it.page_bytes.foreground <= MEBIBYTE
+                let max_bytes = if it.member_hosts.len() == 2 { MEBIBYTE } else { 0 };
+                has_moved && it.page_bytes.foreground <= max_bytes
             });
             assert_freeze(&outcomes, 100);
         }
@@ -147,7 +157,10 @@ fn migration_reaches_its_named_host_after_a_damaged_backup_is_replaced() {
         let first_backup = outcome.records[0].member_hosts[1];
         let last_hosts = outcome.records.last().map(|record| &record.member_hosts);
         assert!(
-            host == first_backup || last_hosts.is_some_and(|it| it[..2].contains(&host)),
+            host == first_backup
+                || last_hosts.is_some_and(
+                    |it| [[first_backup, host], [host, first_backup]].contains(&[it[0], it[1]])
+                ),
             "{outcome:?}"
         );
     }

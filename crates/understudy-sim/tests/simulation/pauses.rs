@@ -52,6 +52,7 @@ fn primary_keeps_its_role_if_only_the_path_to_the_backup_fails() {
     let outcomes = run_with_three_members(&[plan_fault(START, Primary, PAIR_PARTITION, 250)]);
     assert_failovers(&outcomes, 1);
     assert_each(&outcomes, |it| it.list_changes()[0].cause == ReconfigurationCause::BackupLost);
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 0);
     assert_freeze(&outcomes, 120);
     let faults = [plan_fault(plans::SETTLED_TIME, Primary, PAIR_PARTITION, 250)];
     let outcomes = run_choices(&[Copies::Four], 6, &faults, enlarge_match);
@@ -76,7 +77,7 @@ fn queue_on_the_path_to_the_backup_holds_the_output_for_at_most_two_round_trips(
 fn paused_primary_that_has_run_inputs_since_its_tick_follows_again_without_a_copy() {
     for time in (plans::START..plans::START + 33).step_by(8) {
         let faults = [plan_fault(time, Primary, Fault::Pause, 250)];
-        let outcomes = run_choices(&[Copies::Four], 6, &faults, |scenario| {
+        let outcomes = run_choices(&[Copies::Three, Copies::Four], 6, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
             (plan.wakes_on_input, plan.player_count) = (true, 8);
         });

@@ -10,7 +10,7 @@ use understudy_sim::scenario::{
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{ISOLATION, SETTLED_TIME, aim_fault, plan_fault};
-use crate::variants::{assert_each, assert_freeze, run_choices};
+use crate::variants::{assert_each, assert_freeze, can_lose_any_domain, run_choices};
 
 const MIGRATION: Fault = Fault::Migrate { destination: None };
 
@@ -32,9 +32,9 @@ fn run_in_racks(
 }
 
 #[track_caller]
-fn assert_no_record_in_one_rack(outcomes: &[Outcome], rack_count: usize) {
+fn assert_separate_members(outcomes: &[Outcome], rack_count: usize) {
     assert_each(outcomes, |it| {
-        it.records.iter().all(|record| count_racks(&record.member_hosts, rack_count) > 1)
+        it.records.iter().all(|record| can_lose_any_domain(&record.member_hosts, rack_count))
     });
 }
 
@@ -45,7 +45,7 @@ fn repairs_for_drift_or_a_preemption_keep_the_members_in_separate_racks() {
         let mut outcomes = run_in_racks(cluster, &faults, |_| {});
         outcomes.extend(run_in_racks(cluster, &[], |it| it.matches[0].preemption_tick = Some(30)));
         assert_each(&outcomes, |it| it.drift_count + it.preemption_count > 0);
-        assert_no_record_in_one_rack(&outcomes, cluster.1);
+        assert_separate_members(&outcomes, cluster.1);
     }
 }
 
@@ -64,7 +64,7 @@ fn no_fault_of_one_member_leaves_the_others_in_one_rack() {
             ] {
                 let faults = [plan_fault(SETTLED_TIME, target, fault, 1_000)];
                 let outcomes = run_in_racks(cluster, &faults, |_| {});
-                assert_no_record_in_one_rack(&outcomes, cluster.1);
+                assert_separate_members(&outcomes, cluster.1);
                 assert_freeze(&outcomes, 200);
             }
         }
@@ -147,6 +147,7 @@ fn run_at_each_phase(cluster: (usize, usize), plan_faults: impl Fn(u64) -> Vec<P
             // Only the console has output then, in every eighth tick.
             scenario.matches[0].player_count = 0;
         });
+        assert_separate_members(&outcomes, cluster.1);
         assert_each(&outcomes, |it| count_racks(&it.member_hosts, cluster.1) == cluster.1);
     }
 }
@@ -186,7 +187,7 @@ fn migration_that_is_withdrawn_at_any_time_keeps_the_members_separate() {
     for duration in (10..100).step_by(3) {
         let faults = [plan_fault(SETTLED_TIME, Primary, MIGRATION, duration)];
         let outcomes = run_in_racks((5, 2), &faults, |it| it.cluster.latency = 3 * MILLISECOND);
-        assert_no_record_in_one_rack(&outcomes, 2);
+        assert_separate_members(&outcomes, 2);
     }
 }
 
@@ -195,5 +196,5 @@ fn members_stay_separate_if_the_only_one_in_its_rack_drifts_twice() {
     let faults = [(0, Spare), (1_000, Spare), (2_000, Backup)]
         .map(|(delay, target)| plan_fault(SETTLED_TIME + delay, target, Fault::Drift, 0));
     let outcomes = run_in_racks((4, 3), &faults, |it| it.matches[0].copies = Copies::Three);
-    assert_no_record_in_one_rack(&outcomes, 3);
+    assert_separate_members(&outcomes, 3);
 }

@@ -154,10 +154,9 @@ fn preemption_that_the_backup_reports_first_needs_a_snapshot_of_that_step() {
 #[test]
 fn backup_replaces_a_primary_that_stops_during_its_snapshot() {
     let stop = aim_fault(Stage::SnapshotOrdered, Seeder, Fault::StopProcess, 10_000);
-    // With two members, that snapshot has already overwritten the only other process.
+
     let faults = [plan_fault(START, Primary, Fault::Drift, 0), stop];
-    let outcomes = crate::variants::run_choices(&[Copies::Three, Copies::Four], 4, &faults, |_| {});
-    assert_freeze(&outcomes, 2_000);
+    assert_freeze(&run_faults(4, &faults), 2_000);
 }
 
 #[test]

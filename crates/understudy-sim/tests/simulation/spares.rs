@@ -42,6 +42,7 @@ fn assert_no_foreground_pages(outcomes: &[Outcome]) {
 /// Asserts that the match ends with the hosts that it had before its first change.
 #[track_caller]
 fn assert_members_return(outcomes: &[Outcome]) {
+    assert_failovers(outcomes, 1);
     assert_each(outcomes, |it| {
         it.get_initial_record().member_hosts.iter().all(|host| it.member_hosts.contains(host))
     });
@@ -155,7 +156,7 @@ fn members_that_race_both_stay() {
         plan_fault(START, Backup, slow_claims, 300),
         plan_fault(START, Primary, PAIR_PARTITION, 300),
     ]);
-    assert_failovers(&outcomes, 1);
+
     assert_no_foreground_pages(&outcomes);
     assert_freeze(&outcomes, 200);
     assert_members_return(&outcomes);
@@ -170,7 +171,9 @@ fn spare_that_lags_catches_up_from_the_log_of_the_survivor() {
             plan_fault(START + 290, Primary, Fault::Crash, 0),
         ]);
         // A copy begins until a spare that the primary has removed offers itself.
-        assert_each(&outcomes, |it| it.page_bytes.foreground <= CHANGING_BYTES);
+        assert_each(&outcomes, |it| {
+            it.page_bytes.foreground <= if target == Spare { 0 } else { CHANGING_BYTES }
+        });
         assert_freeze(&outcomes, 120);
     }
 }
@@ -252,7 +255,7 @@ fn death_at_any_time_after_a_hang_of_the_spare_costs_at_most_its_detection_and_o
                 plan_fault(START + delay, target, Fault::Crash, 0),
             ]);
             // A replacement is ready for a late death.
-            assert_freeze(&outcomes, if delay >= 1_500 { 120 } else { 800 });
+            assert_freeze(&outcomes, if delay >= 900 { 120 } else { 800 });
         }
     }
 }

@@ -99,3 +99,11 @@ pub fn assert_each(outcomes: &[Outcome], condition: impl Fn(&Outcome) -> bool) {
         assert!(condition(outcome), "{outcome:?}");
     }
 }
+
+/// Returns whether `hosts` keep a seal quorum after the loss of any one of `domain_count` racks or zones.
+pub fn can_lose_any_domain(hosts: &[usize], domain_count: usize) -> bool {
+    let seal_quorum_size = if hosts.len() == 4 { 2 } else { 1 };
+    (0..domain_count).all(|domain| {
+        hosts.iter().filter(|host| *host % domain_count != domain).count() >= seal_quorum_size
+    })
+}

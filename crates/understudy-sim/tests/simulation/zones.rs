@@ -7,8 +7,8 @@ use understudy_sim::scenario::{Copies, FailureDomain, Fault, PlannedFault};
 use crate::isolated_hosts::plan_arbiter_partition;
 use crate::plans::{ISOLATION, SETTLED_TIME, plan_fault};
 use crate::variants::{
-    assert_each, assert_failovers, assert_freeze, assert_reconfigurations, run_choices,
-    run_variants,
+    assert_each, assert_failovers, assert_freeze, assert_reconfigurations, can_lose_any_domain,
+    run_choices, run_variants,
 };
 
 const ZONE_CRASH: Fault = Fault::CrashDomain(FailureDomain::Zone);
@@ -25,7 +25,7 @@ fn run_in_zones(zone_count: usize, faults: &[PlannedFault]) -> Vec<Outcome> {
 
 fn has_separate_members(outcome: &Outcome, zone_count: usize) -> bool {
     (outcome.records.iter().map(|record| &record.member_hosts))
-        .all(|hosts| count_largest_zone(hosts, zone_count) < hosts.len())
+        .all(|hosts| can_lose_any_domain(hosts, zone_count))
 }
 
 fn count_largest_zone(hosts: &[usize], zone_count: usize) -> usize {
@@ -37,9 +37,7 @@ fn count_largest_zone(hosts: &[usize], zone_count: usize) -> usize {
 fn match_survives_the_loss_of_any_of_three_zones() {
     for target in [Primary, Backup, Spare] {
         let outcomes = run_in_zones(3, &[plan_fault(SETTLED_TIME, target, ZONE_CRASH, 0)]);
-        assert_each(&outcomes, |it| {
-            count_largest_zone(&it.member_hosts, 3) < it.member_hosts.len()
-        });
+        assert_each(&outcomes, |it| has_separate_members(it, 3));
         assert_each(&outcomes, |it| count_largest_zone(&it.member_hosts, 3) <= 2);
         // A detector waits 100 ms longer when hosts of several racks are silent at once.
         assert_freeze(&outcomes, 300);
