@@ -18,6 +18,6 @@ It is no regression of the fixes of ST12 and JL1, as was suspected. The earlier 
 
 **Cost.** One more write for a lost match whose results cannot be saved. `match stop` of a lost match exits with 1 while one of its hosts is down, and `match logs` does for a lost match that has printed nothing.
 
-**What remains.** If the hosts die together with the match, nobody knows what their memory had. The output is then the longest copy on a disk, as the manual says.
+**What remains.** If the hosts die together with the match, nobody knows what their memory had. [A download now says so](BL4-incomplete-output-succeeds.md).
 
 **Tests.** `the_record_of_a_lost_match_keeps_the_length_of_output_that_no_disk_has_taken`, `neither_a_stop_nor_a_download_succeeds_if_a_lost_match_has_output_that_no_disk_has_taken`.

@@ -44,6 +44,26 @@ pub(super) fn can_continue(
             >= get_seal_size(record.list_members().count())
 }
 
+/// Returns whether the match is lost, and an agent may have died with output that no disk has. Any member can have had
+/// the last bytes, since a new primary has yet to run the steps of its predecessor.
+pub(super) fn may_have_lost_output(record: &MatchRecord, hosts: &HostTable) -> bool {
+    match &record.end {
+        Some(MatchEnd { manifest: Some(_), may_be_truncated, .. }) => *may_be_truncated,
+        Some(MatchEnd { outcome: MatchOutcome::Lost, .. }) => {
+            count_members(record, hosts, AgentCondition::Live) < record.list_members().count()
+        }
+        _ => false,
+    }
+}
+
+fn has_unsaved_results(record: &MatchRecord, hosts: &HostTable) -> bool {
+    let Some(end) = &record.end else { return false };
+    let has_no_bytes = end.manifest.as_ref().is_some_and(|manifest| manifest.lengths == [0; 2]);
+    // That release writes no manifest.
+    (end.has_unsaved_results() || (has_no_bytes && may_have_lost_output(record, hosts)))
+        && !has_member_of_class(record, hosts, is_previous_release)
+}
+
 fn has_commit_quorum(record: &MatchRecord, hosts: &HostTable) -> bool {
     hosts.get_condition(&record.primary.host) == AgentCondition::Live
         && count_members(record, hosts, AgentCondition::Live)
@@ -142,9 +162,7 @@ pub(super) fn summarize_match(
             MatchOutcome::Ended(status) => Some(status.clone()),
             MatchOutcome::Lost => None,
         }),
-        // That release writes no manifest.
-        has_unsaved_results: record.end.as_ref().is_some_and(MatchEnd::has_unsaved_results)
-            && !has_member_of_class(record, hosts, is_previous_release),
+        has_unsaved_results: has_unsaved_results(record, hosts),
         has_unverified_files: (record.end.as_ref().and_then(|end| end.manifest.as_ref()))
             .is_some_and(|manifest| manifest.has_unverified_files),
     }

@@ -50,6 +50,7 @@ impl SavedRecord {
             && (saved.descriptor.id, saved_end.ended_at) == (stored.descriptor.id, end.ended_at)
         {
             end.crash = end.crash.take().or_else(|| saved_end.crash.clone());
+            end.may_be_truncated |= saved_end.may_be_truncated;
             end.final_state = end.final_state.or(saved_end.final_state);
             // If a second member has confirmed the files since, the reconciler clears this again.
             if let (Some(saved), Some(manifest)) = (&saved_end.manifest, &mut end.manifest) {

@@ -225,6 +225,10 @@ pub struct MatchEnd {
     /// `manifest`. A host that has the bytes only in memory forgets the lengths with them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved_lengths: Option<[u64; 2]>,
+    /// For a lost match, whether the agent of a member was gone when the first manifest was written. The streams may
+    /// then have been longer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_truncated: bool,
 }
 
 impl MatchEnd {
@@ -253,6 +257,7 @@ impl MatchEnd {
             manifest: None,
             crash: None,
             unsaved_lengths: None,
+            may_be_truncated: false,
         }
     }
 }

@@ -84,7 +84,7 @@ async fn a_match_that_has_moved_since_the_backup_and_died_with_etcd_is_lost_and_
     let config_paths = ["host-2", "host-3"].map(|host| format!("cluster/hosts/{host}/agent.toml"));
     let _agents = config_paths.map(|path| ChildAgent::spawn_agent(&cluster, &path));
     wait_for_listing(&cluster, &[["one", "lost"]]);
-    assert!(cluster.run_command("match logs one").starts_with(&output));
+    assert!(cluster.read_incomplete_output("one").starts_with(&output));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -244,6 +244,30 @@ async fn a_confirmed_removal_outlasts_an_immediate_rollback_and_the_agent_that_h
     etcd.replace_data(Some(backup.path())).await.unwrap();
     let _agent = ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-1/agent.toml");
     wait_for_listing(&cluster, &[["one", "protected"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_names_the_command_that_decides_an_unverified_match_without_members() {
+    let (mut etcd, cluster) = start_hosts(3).await;
+    let summary =
+        cluster.start_match("one", "--copies 2 --primary-host host-1 --backup-host host-2");
+    cluster.run_command("match logs one");
+    let id = get_text(&summary["id"]);
+    let path = cluster.get_path(format!("cluster/hosts/host-1/state/results/{id}/running-record"));
+    wait_until(|| path.exists(), TIMEOUT);
+    etcd.kill_member(0).unwrap();
+    kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
+    etcd.replace_data(None).await.unwrap();
+    let spawn_agent =
+        |host| ChildAgent::spawn_agent(&cluster, &format!("cluster/hosts/{host}/agent.toml"));
+    let _agents = ["host-1", "host-3"].map(spawn_agent);
+    select_first_agent(&cluster);
+    let is_unverified = || {
+        let output = cluster.create_command("match list").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("unverified")
+    };
+    wait_until(is_unverified, TIMEOUT);
+    cluster.expect_failure("host drain host-1", "or run `understudy cluster accept-records`");
 }
 
 mod known_issues {

@@ -297,14 +297,14 @@ async fn a_lost_match_needs_a_host_with_a_copy_but_no_drained_host() {
     cluster.restart_dead_agents();
     wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
     wait_for_manifest(&cluster).await;
-    let output = cluster.run_command("match logs one");
+    let output = cluster.read_incomplete_output("one");
     for command in ["drain host-2", "uncordon host-2", "drain host-1"] {
         cluster.run_command(&format!("host {command}"));
     }
     kill_hosts(&cluster, &["host-1"]);
-    assert_eq!(cluster.run_command("match logs one"), output);
+    assert_eq!(cluster.read_incomplete_output("one"), output);
     kill_hosts(&cluster, &["host-2"]);
-    assert_eq!(cluster.run_command("match logs one"), output);
+    assert_eq!(cluster.read_incomplete_output("one"), output);
     remove_files(&get_match_directory(&cluster, "host-3"), "console");
     cluster.expect_failure("match logs one", "lacks the bytes from offset 0");
 }

@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use understudy_protocol::records::{HostLiveness, MatchRecord};
 use understudy_testing::{assert_success, expect_success, wait_until, wait_until_async};
 
@@ -34,10 +34,53 @@ fn the_download_of_a_recording_that_no_host_has_saved_fails() {
     }
     cluster.restart_dead_agents();
     wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
-    cluster.run_command("match stop one");
+    cluster.stop_unsaved_match("one");
     cluster.expect_failure("match recording one --output recording", "no host has saved any part");
     assert!(!cluster.get_path("recording").exists());
     cluster.expect_failure("match logs one", "no host has saved any part");
+}
+
+#[test]
+fn the_downloads_of_a_match_that_has_died_with_its_agents_deliver_the_saved_bytes_and_fail() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --record"));
+    let output = cluster.run_command("match logs one");
+    cluster.run_command("match recording one --output earlier");
+    kill_members(&cluster);
+    cluster.restart_dead_agents();
+    wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
+    cluster.run_command("match stop one");
+    for options in ["", "--follow"] {
+        assert!(cluster.read_incomplete_output(&format!("one {options}")).starts_with(&output));
+    }
+    let earlier_recording = fs::read(cluster.get_path("earlier")).unwrap();
+    assert!(cluster.read_incomplete_recording("one").starts_with(&earlier_recording));
+}
+
+#[test]
+fn the_output_of_a_match_that_has_lost_only_its_processes_stays_complete_after_a_restart() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let pids = ["host-1", "host-2"].map(|host| cluster.signal_process(host, Signal::STOP));
+    pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
+    wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+    assert_eq!(cluster.read_json("match stop one")["state"], "lost");
+    let output = cluster.run_command("match logs one");
+    kill_members(&cluster);
+    cluster.restart_dead_agents();
+    assert_eq!(cluster.run_command("match logs one"), output);
+}
+
+#[test]
+fn the_stop_of_a_lost_match_fails_if_all_hosts_with_its_output_are_removed() {
+    let cluster = TestCluster::start_cluster("--hosts 4");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    kill_members(&cluster);
+    for arguments in ["host remove host-1", "host remove host-2"] {
+        let remove_host = || cluster.create_command(arguments).output().unwrap();
+        wait_until(|| remove_host().status.success(), TIMEOUT);
+    }
+    assert_eq!(cluster.stop_unsaved_match("one")["state"], "lost");
 }
 
 #[tokio::test]

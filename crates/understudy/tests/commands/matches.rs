@@ -245,7 +245,7 @@ fn reports_a_match_as_recovering_and_then_as_lost() {
     assert_eq!(summary["state"], "lost");
     assert!(summary["ended_at"].is_string() && summary["primary"].is_null(), "{summary}");
     cluster.expect_failure("match start --name one --udp 7000 -- ./counter handling", "is lost");
-    assert!(cluster.run_command("match logs one --follow").starts_with("0\n"));
+    assert!(cluster.read_incomplete_output("one --follow").starts_with("0\n"));
     cluster.run_command("match remove one");
     assert!(cluster.list_items("match list").is_empty());
 }

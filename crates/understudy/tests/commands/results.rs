@@ -91,11 +91,11 @@ fn an_earlier_export_does_not_pass_for_the_files_of_a_lost_match() {
     }
     cluster.restart_dead_agents();
     cluster.expect_failure("match files one --output-dir final", "the match is lost");
-    cluster.run_command("match recording one --output one.recording");
+    cluster.read_incomplete_recording("one");
     // The manifest has the length, so one copy is enough.
-    let output = cluster.run_command("match logs one");
+    let output = cluster.read_incomplete_output("one");
     cluster.signal_host("host-1", Signal::KILL);
-    assert_eq!(cluster.run_command("match logs one"), output);
+    assert_eq!(cluster.read_incomplete_output("one"), output);
 }
 
 #[test]
@@ -170,16 +170,15 @@ fn a_lost_match_waits_for_the_output_of_a_paused_member() {
     cluster.expect_failure("match logs one", "may continue after offset");
     cluster.signal_host(&host, Signal::CONT);
     wait_until(|| cluster.get_host_state(&host) == "up", TIMEOUT);
-    assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
-    cluster.run_command("match recording one --output one.recording");
-    assert!(fs::read(cluster.get_path("one.recording")).unwrap().starts_with(&recording));
+    assert!(cluster.read_incomplete_output("one").as_bytes().starts_with(&output));
+    assert!(cluster.read_incomplete_recording("one").starts_with(&recording));
 }
 
 #[test]
 fn a_lost_match_has_the_output_of_its_last_member() {
     let (cluster, host, [output, _]) = start_with_four_members();
     truncate_other_copies(&cluster, &host, Signal::CONT);
-    assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
+    assert!(cluster.read_incomplete_output("one").as_bytes().starts_with(&output));
     // What has been served is on further disks.
     kill_hosts(&cluster, &[&host]);
     assert!(cluster.create_command("match logs one").output().unwrap().stdout.starts_with(&output));
@@ -196,7 +195,7 @@ async fn a_lost_match_has_the_output_of_a_former_member() {
     };
     wait_until_async(is_removed, TIMEOUT).await;
     truncate_other_copies(&cluster, &host, Signal::CONT);
-    assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
+    assert!(cluster.read_incomplete_output("one").as_bytes().starts_with(&output));
 }
 
 #[test]

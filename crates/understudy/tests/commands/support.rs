@@ -126,6 +126,23 @@ impl TestCluster {
         expect_failure(&mut self.create_command(arguments), expected_text);
     }
 
+    /// Returns the output of a match that has died with an agent, for which `match logs` must fail.
+    #[track_caller]
+    pub fn read_incomplete_output(&self, arguments: &str) -> String {
+        let output = self.create_command(&format!("match logs {arguments}")).output().unwrap();
+        let has_error = String::from_utf8_lossy(&output.stderr).contains("may be incomplete");
+        assert!(output.status.code() == Some(1) && has_error, "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Does the same for its recording.
+    #[track_caller]
+    pub fn read_incomplete_recording(&self, name: &str) -> Vec<u8> {
+        let arguments = format!("match recording {name} --output recording");
+        self.expect_failure(&arguments, "may be incomplete");
+        std::fs::read(self.get_path("recording.partial")).unwrap()
+    }
+
     /// Starts `counter handling` as the match `name`, and returns its summary.
     #[track_caller]
     pub fn start_match(&self, name: &str, options: &str) -> Value {

@@ -147,9 +147,13 @@ impl ApiState {
             let view = self.read_match(name, Some(&id.to_string())).await?;
             let best_condition = find_best_condition(view.get_record(), &view.hosts);
             if view.get_record().end.is_none() && best_condition != AgentCondition::Live {
+                let command = match view.get_record().is_unverified {
+                    true => "cluster accept-records".into(),
+                    false => format!("match stop {name}"),
+                };
                 let reason = format!(
                     "no host of a member answers, and its loss is not recorded yet; restore one, or run \
-                     `understudy match stop {name}`"
+                     `understudy {command}`"
                 );
                 return Ok(Err(create_error(&reason, best_condition == AgentCondition::Silent)));
             }

@@ -10,6 +10,7 @@ use understudy_results::{Goal, StreamEnd, Survey, list_holders};
 use super::cluster::MatchHosts;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
+use crate::api::summary::may_have_lost_output;
 use crate::api::{ApiState, POLL_INTERVAL};
 
 /// How long a caller waits for a slow disk, for a takeover, or for a member to learn of the end. An export has no limit.
@@ -43,6 +44,9 @@ impl Reconciliation {
             let mut record = view.get_record().clone();
             if !matches!(goal, Goal::ServeStream(..)) {
                 apply_survey(&mut record, &survey, goal);
+                if let Some(end) = record.end.as_mut().filter(|end| end.manifest.is_some()) {
+                    end.may_be_truncated |= may_have_lost_output(view.get_record(), &view.hosts);
+                }
                 if matches!(goal, Goal::Drain(_))
                     || record.end.iter().any(|it| !it.copy_hosts.is_empty())
                 {

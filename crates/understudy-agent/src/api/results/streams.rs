@@ -10,6 +10,7 @@ use understudy_results::{Cluster, Goal, Order, Stream, StreamEnd};
 use super::reconciliation::{PENDING_TIMEOUT, Reconciliation};
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
+use crate::api::summary::may_have_lost_output;
 use crate::api::{ApiState, POLL_INTERVAL};
 
 pub(super) struct StreamReader {
@@ -90,8 +91,14 @@ impl StreamReader {
         }
     }
 
-    /// Returns whether no byte will ever follow `offset`.
+    /// Returns whether the match has written no byte after `offset`, and never will.
     pub fn is_at_end(&self, offset: u64) -> bool {
+        let view = &self.outcome.view;
+        self.has_read_all_copies(offset) && !may_have_lost_output(view.get_record(), &view.hosts)
+    }
+
+    /// Returns whether no host will ever have a byte after `offset`.
+    fn has_read_all_copies(&self, offset: u64) -> bool {
         self.outcome
             .survey
             .find_final_lengths()
@@ -141,8 +148,14 @@ impl StreamReader {
             return Err(self.outcome.create_error(&problem, true));
         }
         // No member has recorded a length, so an empty stream looks like one whose copies are all gone.
-        if view.get_state() == MatchState::Lost && self.is_at_end(0) {
+        if view.get_state() == MatchState::Lost && self.has_read_all_copies(0) {
             let problem = format!("no host has saved any part of {subject}, which is lost");
+            return Err(RequestError::new(ErrorCode::NotFound, problem));
+        }
+        if self.has_read_all_copies(offset) && !self.is_at_end(offset) {
+            let problem = format!(
+                "{subject} may be incomplete: the match is lost, and no host has a byte after offset {saved_length}"
+            );
             return Err(RequestError::new(ErrorCode::NotFound, problem));
         }
         let is_withheld =
