@@ -69,10 +69,22 @@ def read_memory_mib(fleet, field):
     return [int(re.search(rf"{field}:\s+(\d+)", path.read_text())[1]) >> 10 for path in paths]
 
 
+def require_running_shards(fleet):
+    for name in map(get_etcd_name, SHARD_INDEXES):
+        if (exit_code := fleet.processes[name].poll()) is not None:
+            log = (fleet.directory / f"{name}.log").read_text(errors="replace")
+            raise RuntimeError(f"{name} exited with {exit_code}: {log[-400:]}")
+
+
+def read_available_gib():
+    return int(re.search(r"MemAvailable:\s+(\d+)", Path("/proc/meminfo").read_text())[1]) >> 20
+
+
 def measure_restore(fleet, label, running_names, expected_states, usual_memory):
     """Prints the figures, in seconds after the last shard has answered. Returns whether all targets are met."""
 
     def read_epoch(name):
+        require_running_shards(fleet)
         status, body = fleet.send_request("GET", f"/v1/matches/{name}")
         return json.loads(body)["epoch"] if status == 200 and b'"protected"' in body else 0
 
@@ -96,7 +108,12 @@ def measure_restore(fleet, label, running_names, expected_states, usual_memory):
         return time.monotonic() - started_at
 
     record_seconds = max(map_concurrently(wait_for_record, sample, 32))
-    wait_until(lambda: fleet.send_request("GET", "/v1/matches?limit=1")[0] == 200, 120)
+
+    def can_list_matches():
+        require_running_shards(fleet)
+        return fleet.send_request("GET", "/v1/matches?limit=1")[0] == 200
+
+    wait_until(can_list_matches, started_at + 120 - time.monotonic())
     listing_seconds = time.monotonic() - started_at
     states = list_states(fleet)
     names = states.keys() | expected_states.keys()
@@ -106,7 +123,7 @@ def measure_restore(fleet, label, running_names, expected_states, usual_memory):
     print(
         f"{label} snapshot: etcd away for {started_at - stopped_at:.1f} s, running records after {record_seconds:.1f} s,",
         f"first listing after {listing_seconds:.1f} s, differences {dict(differences)},",
-        f"peak MiB {memory}, load average {os.getloadavg()[0]:.0f}",
+        f"peak MiB {memory}, {read_available_gib()} GiB available",
     )
     is_memory_low = all(peak <= 2 * usual for peak, usual in zip(memory, usual_memory))
     return record_seconds <= 10 and listing_seconds <= 60 and is_memory_low and not differences
@@ -132,6 +149,7 @@ def main(directory):
     states, usual_memory = list_states(fleet), read_memory_mib(fleet, "VmRSS")
     counts = dict(collections.Counter(states.values()))
     print(f"{counts} after {time.monotonic() - started_at:.0f} s, usual MiB {usual_memory}")
+    print(f"{read_available_gib()} GiB of memory are available")
     running_names = [name for name, state in states.items() if state == "protected"]
     labels = ("recent", "old")
     results = [
