@@ -28,3 +28,13 @@ That explains the total. The third row was mostly repeated reads: each run of th
 A run now reads it once, none follows the read that confirms a removal, and a request that polls a match reads it from its shard.
 
 The leaders of those shards were about half idle, so I do not expect fewer reads to shorten the claims much.
+
+## Many ended matches
+
+`cases/limits/restore_at_scale.py` runs real matches on real agents, and restores four shards twice. With 8 agents and 1,100 matches, running records were back after 0.3 s, listings after 10.2 to 10.8 s, and nothing differed.
+
+**The one large run failed, and the cause is not known.** It had 100 agents of `782ea1e1`, 10,000 running and 131,505 ended matches of two copies, and one etcd member for each shard, all on 32 cores with 125 GiB and all state in memory.
+The set-up took 487 s, after which the shards used 2,109, 868, 591 and 452 MiB. The first restore then took about 260 s, and one etcd had exited by its end. The script printed neither the exit code nor the times; it now names the exit.
+
+The machine may have lacked memory for 20,000 match processes beside the snapshots, or the recovery may have made etcd grow. A run with `--running-count 3000` would tell.
+So the targets of 10 s, 60 s and twice the memory are **still not shown** with that many ended matches. 60,000 running ones do not fit on one machine.

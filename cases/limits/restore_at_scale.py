@@ -7,7 +7,6 @@ It exits with 1 if a match is missing or has come back, or if a target of 10 s, 
 import argparse
 import collections
 import json
-import os
 import random
 import re
 import shutil
