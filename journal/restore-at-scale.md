@@ -27,7 +27,12 @@ etcd counts the two comparisons of the guard as reads, so 5,200 reads are about 
 That explains the total. The third row was mostly repeated reads: each run of the reconciler read the record twice, once through its pointer in shard 0, and did so again after the removal.
 A run now reads it once, none follows the read that confirms a removal, and a request that polls a match reads it from its shard.
 
-The leaders of those shards were about half idle, so I do not expect fewer reads to shorten the claims much.
+| Requests, one run each on 12 agents | Before | After |
+|---|---|---|
+| A stop and a removal: in all; reads of the record; reads of its pointer | 76; 30; 26 | 54; 22; 13 |
+| A start and an exit | 54; 22; 15 | 38; 14; 7 |
+
+That is about 5% of the requests of an added shard in the large run. The leaders of those shards were about half idle, so I do not expect fewer reads to shorten the claims much.
 
 ## Many ended matches
 
