@@ -1,4 +1,4 @@
-"""CN6: TCP clients of one proxy are reset with a join timeout, because the uploads of other clients overload the uplink.
+"""CN6: TCP clients of one proxy are rarely reset as idle, because the uploads of other clients overload the uplink.
 
 400 clients connect within 2 s and upload 1 MB each, over 5 Mbit/s with a queue of 50 ms and a round trip of 40 ms.
 --control uploads 10 bytes each.

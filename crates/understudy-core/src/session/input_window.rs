@@ -23,6 +23,10 @@ const REDUCED_INPUT_WINDOW_BYTES: u64 = 4 << 10;
 /// Otherwise a program that waits for a whole request before it reads could get none.
 const MAX_RESERVED_WINDOW_COUNT: usize = 64;
 
+/// This many of [`Reservation::Awaited`] are only for requests of a known length. The program reads those once they
+/// are logged, while it may peek at another connection forever.
+const KNOWN_LENGTH_WINDOW_COUNT: usize = 4;
+
 /// With their overhead, a full window of very short inputs would exceed this.
 const RESERVED_WINDOW_BYTES: u64 = 1 << 20;
 
@@ -102,7 +106,9 @@ impl InputWindows {
         if self.reserved_count - self.awaited_count < MAX_RESERVED_WINDOW_COUNT {
             return Some(Reservation::Speculative);
         }
-        (self.awaited_count < MAX_RESERVED_WINDOW_COUNT && link.has_awaited_inputs())
-            .then_some(Reservation::Awaited)
+        let withheld_count = if link.has_awaited_length() { 0 } else { KNOWN_LENGTH_WINDOW_COUNT };
+        (self.awaited_count + withheld_count < MAX_RESERVED_WINDOW_COUNT
+            && link.has_awaited_inputs())
+        .then_some(Reservation::Awaited)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
 use understudy_protocol::player::stream::{
-    ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES, StreamReceiver, StreamSender,
+    ACKNOWLEDGEMENT_DELAY, FRAME_PREFIX_BYTES, STREAM_WINDOW_BYTES, StreamReceiver, StreamSender,
     WINDOW_EXTENSION_BYTES,
 };
 use understudy_protocol::program::Transport;
@@ -337,6 +337,11 @@ impl Link {
         self.inputs_resume_at.is_some() && self.leave_reason.is_none()
     }
 
+    /// Restarts the time of a gap in the inputs, which is from congestion and not from the MTU of the path.
+    pub(super) fn restart_gap_timer(&mut self) {
+        self.checked_gap_offset = None;
+    }
+
     /// Before `MachineVersion::Third`, only a consumed input shows that the program has accepted.
     pub(super) fn is_accepted_connection(&self) -> bool {
         self.transport == Transport::Tcp
@@ -348,6 +353,11 @@ impl Link {
         let offset = self.committed.awaited_offset;
         offset > self.inputs.get_read_offset()
             && (offset <= self.inputs.get_received_offset() || self.inputs.may_have_end())
+    }
+
+    /// Returns whether the program has said how much it awaits. A peek or `FIONREAD` asks for any one byte.
+    pub(super) fn has_awaited_length(&self) -> bool {
+        self.committed.awaited_offset > self.inputs.get_read_offset() + FRAME_PREFIX_BYTES + 1
     }
 
     /// Returns the length of the received inputs whose consumption is not committed.

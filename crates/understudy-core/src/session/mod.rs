@@ -53,6 +53,7 @@ pub use self::events::Urgency;
 use self::history::may_follow_acceptance;
 use self::input_window::InputWindows;
 use self::link::Link;
+use self::packet_size::LatestFullPacket;
 use self::reachability::ReachabilityMonitor;
 use self::replicated::{Change, ReplicatedState};
 use self::schedule::Schedule;
@@ -140,6 +141,7 @@ pub struct PlayerSessions {
     input_windows: InputWindows,
     schedule: Schedule,
     reachability: ReachabilityMonitor,
+    latest_full_packet: LatestFullPacket,
     /// The players that this standby has yet to tell the route. Each advance of the replica empties it.
     redirected_players: Vec<PlayerIndex>,
     /// Empty between calls; it keeps its allocation.
@@ -159,6 +161,7 @@ impl PlayerSessions {
             announcement_version: 0,
             input_deadline: None,
             is_frozen: false,
+            latest_full_packet: LatestFullPacket::default(),
             host_limits: None,
             backlog_limits: None,
             next_backlog_search_at: HostTime(0),

@@ -8,13 +8,38 @@
 use std::time::Duration;
 
 use understudy_protocol::player::MAX_PACKET_BYTES;
-use understudy_protocol::sink::BASE_PACKET_BYTES;
+use understudy_protocol::sink::{BASE_PACKET_BYTES, UdpPath};
 use understudy_protocol::time::HostTime;
 
 /// The time from a reset to the first probe, which keeps probes out of a failover. It doubles with
 /// each unanswered probe.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(32);
+
+/// A client fills a packet to at least this length. It leaves room for the longest offset that it may write.
+const FULL_PACKET_BYTES: usize = BASE_PACKET_BYTES - 8;
+
+/// For this long, a full packet shows that its path carries others.
+const FULL_PACKET_VALIDITY: Duration = Duration::from_secs(1);
+
+/// The path and the time of the latest full data packet of a match. The sessions of a proxy share their path.
+#[derive(Debug, Default)]
+pub(super) struct LatestFullPacket(Option<(UdpPath, HostTime)>);
+
+impl LatestFullPacket {
+    /// Notes a data packet, and returns whether its path is known to carry full ones.
+    pub(super) fn record_packet(
+        &mut self,
+        now: HostTime,
+        source: UdpPath,
+        packet_bytes: usize,
+    ) -> bool {
+        if packet_bytes >= FULL_PACKET_BYTES {
+            self.0 = Some((source, now));
+        }
+        self.0.is_some_and(|(path, time)| now - time < FULL_PACKET_VALIDITY && path == source)
+    }
+}
 
 #[derive(Debug, Clone, Copy)]
 struct SizeProbe {

@@ -181,6 +181,7 @@ impl PlayerSessions {
         if link.is_over_rate_limit(now) {
             return None;
         }
+        let packet_bytes = packet.len();
         let body = link.key.open_packet(header, header_length, packet)?;
         link.replay_window.insert_number(header.packet_number).then_some(())?;
         link.charge_rate_limit(now);
@@ -263,6 +264,9 @@ impl PlayerSessions {
             }
             Some((status, data)) => {
                 link.inputs.receive_data(now, &data);
+                if self.latest_full_packet.record_packet(now, source, packet_bytes) {
+                    link.restart_gap_timer();
+                }
                 link.requests_extension |= data.flags.extends_window;
                 // A client resends the inputs that an earlier primary held only once it has heard this one.
                 let may_resend_inputs = header.epoch < primary.activation_epoch

@@ -315,3 +315,31 @@ fn the_primary_reports_an_extension_as_soon_as_it_has_logged_enough_inputs() {
     sessions.write_pending_events(&mut RecordWriter::new(&mut Vec::new(), Default::default()));
     assert!(sessions.schedule.ready_players.contains(&player));
 }
+
+/// Returns how many of the two inputs of a request are logged, while the program awaits `awaited_bytes` of it.
+pub(super) fn send_request_beside_peeked_connections(awaited_bytes: u32) -> usize {
+    let mut world = create_world_with_unread_uploads();
+    world.connect_players(TCP_PORT, 1);
+    let player = PlayerIndex(UPLOAD_COUNT as u32);
+    // A peek reports one missing byte.
+    let peeked_inputs = Vec::from_iter((0..player.0).map(|index| (PlayerIndex(index), 1)));
+    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
+        (game.players_to_accept, game.awaited_inputs) = (vec![player], peeked_inputs.clone());
+    }
+    world.run_for(Duration::from_secs(2));
+    let unconsumed_bytes = world.backup.sessions.replicated.get_unconsumed_bytes();
+    assert!(unconsumed_bytes < 133 << 20, "unconsumed_bytes = {unconsumed_bytes}");
+    let initial_count = world.backup.game.count_unread_inputs();
+    (0..2).for_each(|_| world.players[UPLOAD_COUNT].send_input(Some(vec![1; 16_000])).unwrap());
+    world.run_for(Duration::from_secs(1));
+    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
+        game.awaited_inputs = vec![(player, awaited_bytes)];
+    }
+    world.run_for(Duration::from_secs(2));
+    world.backup.game.count_unread_inputs() - initial_count
+}
+
+#[test]
+fn a_request_of_a_known_length_arrives_whole_beside_connections_that_are_only_peeked_at() {
+    assert_eq!(send_request_beside_peeked_connections(16_000), 2);
+}

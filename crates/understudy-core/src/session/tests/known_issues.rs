@@ -2,40 +2,20 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::sink::BASE_PACKET_BYTES;
 
-use super::backlog::{UPLOAD_COUNT, create_world_with_unread_uploads};
+use super::backlog::send_request_beside_peeked_connections;
 use super::failover::watch_reachability;
 use super::game::Behavior;
 use super::network::Conditions;
 use super::path_mtu::{create_world, echo_messages};
 use super::reachability::block_primary;
-use super::world::{TCP_PORT, UDP_PORT, World};
+use super::world::{UDP_PORT, World};
 
 #[test]
 #[should_panic(expected = "YI4: the request is incomplete")]
-fn a_request_arrives_whole_beside_connections_that_are_only_peeked_at() {
-    let mut world = create_world_with_unread_uploads();
-    world.connect_players(TCP_PORT, 1);
-    let player = PlayerIndex(UPLOAD_COUNT as u32);
-    // A peek reports one missing byte.
-    let peeked_inputs = Vec::from_iter((0..player.0).map(|index| (PlayerIndex(index), 1)));
-    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
-        (game.players_to_accept, game.awaited_inputs) = (vec![player], peeked_inputs.clone());
-    }
-    world.run_for(Duration::from_secs(2));
-    let unconsumed_bytes = world.backup.sessions.replicated.get_unconsumed_bytes();
-    assert!(unconsumed_bytes < 133 << 20, "unconsumed_bytes = {unconsumed_bytes}");
-    let initial_count = world.backup.game.count_unread_inputs();
-    (0..2).for_each(|_| world.players[UPLOAD_COUNT].send_input(Some(vec![1; 16_000])).unwrap());
-    world.run_for(Duration::from_secs(1));
-    for game in [&mut world.primary.as_mut().unwrap().game, &mut world.backup.game] {
-        game.awaited_inputs = vec![(player, 16_000)];
-    }
-    world.run_for(Duration::from_secs(2));
-    let input_count = world.backup.game.count_unread_inputs() - initial_count;
-    assert_eq!(input_count, 2, "YI4: the request is incomplete");
+fn a_request_of_an_unknown_length_arrives_whole_beside_connections_that_are_only_peeked_at() {
+    assert_eq!(send_request_beside_peeked_connections(1), 2, "YI4: the request is incomplete");
 }
 
 /// Without locate answers, a client reports its whole silence, as one of release 0.2.0 does.

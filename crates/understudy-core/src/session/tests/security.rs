@@ -8,6 +8,7 @@ use understudy_protocol::ids::{MatchId, Step};
 use understudy_protocol::player::classify_packet;
 use understudy_protocol::player::message::{ClientStatus, DataFlags};
 use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketType, SessionKey};
+use understudy_protocol::sink::BASE_PACKET_BYTES;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::{ConnectToken, TokenClaims};
 
@@ -26,7 +27,7 @@ fn list_client_packets(world: &World) -> Vec<Packet> {
     packets.filter(|packet| classify_packet(&packet.bytes).is_some()).cloned().collect()
 }
 
-/// The holder of a valid token that writes its own packets. It uses the session of player 0.
+/// The holder of a valid token that writes its own packets. It uses the session of a new player.
 struct ManualClient {
     key: SessionKey,
     template: Packet,
@@ -36,13 +37,14 @@ struct ManualClient {
 impl ManualClient {
     fn new(world: &mut World) -> Self {
         let token = world.issue_token(TokenClaims { expires_at: WallTime(u64::MAX), ..CLAIMS });
-        let key = SessionKey::derive_key(&token.secret, &[0; 16]);
+        let index = world.players.len();
+        let key = SessionKey::derive_key(&token.secret, &(index as u128).to_le_bytes());
         world.add_player_with_token(UDP_PORT, token);
         world.run_for(Duration::from_secs(1));
-        let primary = world.players[0].connection.get_route().unwrap().primary;
+        let primary = world.players[index].connection.get_route().unwrap().primary;
         let template =
             list_client_packets(world).into_iter().rfind(|packet| packet.destination == primary);
-        world.players[0].is_running = false;
+        world.players[index].is_running = false;
         Self { key, template: template.unwrap(), packet_number: 1 << 20 }
     }
 
@@ -241,6 +243,31 @@ fn an_invalid_frame_ends_the_session() {
         world.deliver_packet(packet);
         world.players[0].is_running = true;
         expect_close(&mut world, 0, CloseReason::ProtocolViolation);
+    }
+}
+
+#[test]
+fn a_gap_in_the_inputs_ends_a_session_only_while_no_full_packet_arrives_on_its_path() {
+    for (shares_path, packet_bytes, expected_count) in [
+        (true, BASE_PACKET_BYTES, 2),
+        (false, BASE_PACKET_BYTES, 1),
+        (true, BASE_PACKET_BYTES - 100, 0),
+    ] {
+        let mut world = World::new(8, Conditions::PERFECT, Behavior::ECHOING);
+        let [mut first, mut second] = [(); 2].map(|()| ManualClient::new(&mut world));
+        if shares_path {
+            second.template.source = first.template.source;
+        }
+        let empty_bytes = first.build_data_packet(&world, 2_000, &[0]).bytes.len() - 1;
+        for _ in 0..20 {
+            for (client, byte_count) in [(&mut first, packet_bytes - empty_bytes), (&mut second, 1)]
+            {
+                let packet = client.build_data_packet(&world, 2_000, &vec![0; byte_count]);
+                world.deliver_packet(packet);
+            }
+            world.run_for(Duration::from_secs(1));
+        }
+        assert_eq!(world.backup.sessions.get_player_count(), expected_count);
     }
 }
 
