@@ -35,9 +35,11 @@ Java loses its ticks in the first 3 s, while its code is cold and translated. It
 A thread of a pool that runs nearly all ticks, each of several slices, now becomes native, so that a job on it delays the tick.
 
 **Go** runs any goroutine on the thread of the tick, so that thread was never native, and a tick of two thirds of its period was late for good. It now gets trials once it has not blocked for 96 ticks. Translation then costs ticks all the time,
-and a job of less than 3 s still meets no trial. In one run at a load average of 85, ticks of 64 to 123 ms fell to 21 to 55 ms after 107 ticks. The price is that of `fea19856`: the first long goroutine after that stalls the tick, for 1 s at most.
+and a job of less than 3 s still meets no trial. In one run at a load average of 85, ticks of 64 to 123 ms fell to 21 to 55 ms after 107 ticks. After 77 more, the scheduler of Go moved the tick to another thread, which must prove itself again. Another run had only 21.8 ticks a second in its second 10 s, against 30 natively. Moving the result of the trial with the tick is the next thing to measure. The price is that of `fea19856`: the first long goroutine after that stalls the tick, for 1 s at most.
 A job that never ends fails a trial about every 17 s, with one longer gap. Test: `a_tick_on_the_thread_of_a_scheduler_becomes_native_only_after_it_has_long_been_late`.
 
-**Still open.** A tick of Go that is on time, a recorded match, and a tick beside a preempted job stay translated, and so do the workers of a parallel tick.
+`scripts/measure_tick_rates.py` measures six such servers through a cluster. It has no result from a quiet machine yet.
+
+**Still open.** A tick of Go that is on time or changes its thread, a recorded match, and a tick beside a preempted job stay translated, and so do the workers of a parallel tick.
 
 **Tests.** `a_long_tick_becomes_native_although_it_never_sleeps`, `a_long_tick_becomes_native_although_another_thread_wakes`, `a_tick_that_spins_for_another_thread_stays_translated`, and those of `native_trials.rs`.

@@ -25,6 +25,6 @@ The growth follows from counts, so a run without measurements still reaches full
 
 **Cost.** Up to four more steps at the start of a background job.
 
-**What remains.** A thread that has just computed for long, and then fills a table that was mapped before, has one long slice. So has a job of Go on the thread of the tick.
+**What remains.** A thread that has just computed for long, and then fills a table that was mapped before, has one long slice. So has a job of Go on the thread of the tick. `page_faults_after_a_computation_delay_no_tick` is expected to fail.
 
 **Tests.** `a_background_job_of_page_faults_delays_no_tick`, and those of `slice_length.rs`. Two tests of the report of a long step had relied on this bug, with a loop of 120,000 long rounds. They now have 400 longer ones.

@@ -2,7 +2,7 @@
 // player, and "job" starts a job of ROUNDS rounds. Each tick sends the number of finished jobs and the latest result.
 // After "query" it has no tick, and answers each datagram with that update and the bytes that jobs have processed.
 //
-//   background_job sort|sum|copy|scan|flags|table|mapped_table|read|random|map ROUNDS PORT
+//   background_job sort|sum|copy|scan|flags|table|mapped_table|late_table|read|random|map ROUNDS PORT
 #include "check.h"
 
 #include <netinet/in.h>
@@ -94,9 +94,10 @@ static long run_instruction_job(bool is_scanning) {
 }
 
 // Spends its time in page faults: it writes one byte to each of ROUNDS new pages. Without a `table` from the start of
-// the server, it first computes, and then maps them.
+// the server, it first computes, and then maps them. "late_table" computes although it has one.
 static long run_table_job(void) {
-    for (long index = 0; !table && index < 5000000; index++) __asm__ volatile("");
+    long computed_count = strcmp(job_kind, "mapped_table") == 0 ? 0 : 5000000;
+    for (long index = 0; index < computed_count; index++) __asm__ volatile("");
     volatile char *pages = table ? table : map_pages(round_count, PROT_READ | PROT_WRITE);
     for (long index = 0; index < round_count; index++, processed_bytes += PAGE_BYTES) pages[index * PAGE_BYTES] = 1;
     CHECK(table || munmap((void *)pages, round_count * PAGE_BYTES) == 0);
@@ -124,7 +125,7 @@ static void *run_worker(void *) {
 int main(int, char **arguments) {
     job_kind = arguments[1];
     round_count = atol(arguments[2]);
-    if (strcmp(job_kind, "mapped_table") == 0) table = map_pages(round_count, PROT_READ | PROT_WRITE);
+    if (strstr(job_kind, "_table")) table = map_pages(round_count, PROT_READ | PROT_WRITE);
     int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
     struct sockaddr_in address = {AF_INET, htons(atoi(arguments[3])), {htonl(INADDR_LOOPBACK)}, {0}}, player = {0};
     CHECK(bind(descriptor, (struct sockaddr *)&address, sizeof address) == 0);

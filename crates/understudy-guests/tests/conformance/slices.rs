@@ -294,3 +294,27 @@ fn slices_of_node_are_exact() {
 fn slices_of_java_are_exact() {
     check_background_job("BackgroundJob.java 60", WARM_UP_TIME);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// No measurement can precede the slice in which the faults begin, and they may begin at its very end.
+    #[test]
+    #[should_panic(expected = "SL7: the slices touch")]
+    fn page_faults_after_a_computation_delay_no_tick() {
+        let options = RunnerOptions::default();
+        let slice_bytes = list_slice_bytes("late_table 100000", Duration::from_secs(1), options);
+        let page_count = slice_bytes.iter().take(2).sum::<u64>() / 4_096;
+        assert!(page_count <= 60_000, "SL7: the slices touch {page_count} pages");
+    }
+
+    #[test]
+    #[should_panic(expected = "TS1: the CPU timer")]
+    fn a_tick_that_only_once_spins_for_another_thread_needs_no_timer_preemption() {
+        let (program, _directory) = build_server("heavy_tick.c once");
+        let mut player = RunnerPlayer::join_server(&program, RunnerOptions::default()).unwrap();
+        (0..110).for_each(|_| drop(player.receive_update().unwrap()));
+        let count = player.runner.get_transcript().preemption_count;
+        assert_eq!(count, 0, "TS1: the CPU timer has preempted the tick");
+    }
+}
