@@ -74,6 +74,8 @@ Against a floor with their 20 ms, which is 66 ms, the p99 is 7.5 to 13 times.
 | 1 of 3.4 s | 15 s after the zone's loss | It ended with the removal of a follower |
 | 2 of 3.1 and 3.3 s | Before any fault | Each ended with a takeover. Not analysed |
 
+The last five [were traced later](bugs/OL1-late-members.md), and so were [the uneven primaries](bugs/OL1-hosts-fill-with-second-spares.md).
+
 The merged report counts 7 matches that "never resumed". All 12 matches with an open gap were on one load machine, whose network failed before the first fault, and the two that I read had been disconnected for inputs that did not arrive.
 
 **The restore** rolled all four shards back by 15 s. The first listing succeeded after 45 s, with every running match; shard 0 timed out often meanwhile. It also had 337 ended matches, which I did not compare with the removals. The build predates the fix of [CF3](bugs/CF3-large-page-of-shard-0.md), which changes that scan.

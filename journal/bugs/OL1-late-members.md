@@ -12,6 +12,7 @@ The detection of 1,277 ms at the zone's loss is 48 matches. All were claimed at 
 
 ## Three missing rules
 
+A host now also runs only 12 hand-overs from slow primaries at a time. The figures below are without that bound.
 The simulator reproduced gaps of over 3 s with [late shards](../late-shards.md#the-model) on all three remaining members.
 
 - **A follower knows that it is late.** It sums the times from an append to the update that this needs, as a primary sums its delays. Beyond the same threshold it reports an overloaded host, and refuses a slow primary.

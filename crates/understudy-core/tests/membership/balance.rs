@@ -56,9 +56,9 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "CS1: too many remote starts")]
     fn balances_cells_with_follower_sets_whose_agents_scan_in_phase() {
-        let remote_counts = super::start_matches_in_phase(true);
-        let is_bounded = remote_counts.iter().all(|count| *count <= 9000);
-        assert!(is_bounded, "CS1: too many remote starts: {remote_counts:?}");
+        let counts @ [first, second, uneven, fourth] = super::start_matches_in_phase(true);
+        assert!(first.max(second).max(fourth) <= 9000 && uneven <= 13_000, "{counts:?}");
+        assert!(uneven <= 9000, "CS1: too many remote starts: {counts:?}");
     }
 }
 

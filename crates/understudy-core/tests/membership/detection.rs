@@ -538,3 +538,24 @@ fn stalls_that_have_raised_the_timeout_draw_few_probes_unless_the_path_loses_pac
         assert_eq!(count >= 20, expects_probes, "{count} at a loss of {loss_probability}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "RO1: a path without loss is lossy")]
+    fn reordered_heartbeats_are_no_loss_and_do_not_hide_one() {
+        let [lossy_count, lossless_count] = [0.4, 0.0].map(|loss_probability| {
+            let mut network = create_cell(DEFAULT_TIMEOUT, 4, 4, 1);
+            let path = create_lossy_path(loss_probability);
+            network.set_host_paths(0, PathConditions { jitter_milliseconds: 30, ..path });
+            let sample_link = |_: &u32| {
+                network.run_for(100);
+                network.detectors[0].has_lossy_link()
+            };
+            (0..100).filter(sample_link).count()
+        });
+        assert!(lossy_count >= 90, "{lossy_count} of 100 samples");
+        assert_eq!(lossless_count, 0, "RO1: a path without loss is lossy");
+    }
+}
