@@ -6,6 +6,6 @@
 Its primaries then hand over, and placement avoids it. That is probably also why [the simulator detects late](../takeovers-first.md#results) with long delays.
 
 **Attempt.** [This patch](../probes/reordered_heartbeats.patch) remembers which reports have counted as lost, and revokes the loss when one arrives. With it no sample was lossy, and a loss of 40% with that jitter still showed.
-It changes the schedule of every simulated run with jitter, and is not applied until the simulator's tests and a search have passed with it.
+The 353 tests of the simulator passed with it. It is not applied yet, since no search of seeds and no test of lossy hosts with real agents has run with it.
 
 **Test.** `reordered_heartbeats_are_no_loss_and_do_not_hide_one` is expected to fail.
