@@ -25,7 +25,7 @@ The rest were read test by test, and all lines of a test count under its worst v
 
 ## Weaker, and hid a bug
 
-Each now has a test that is expected to fail.
+Each has its test again, which failed at this reading.
 
 | Lines | Test or helper at the release | What had changed |
 |---|---|---|
@@ -86,7 +86,7 @@ These limits cannot return without a change of the protocol. The brackets name t
 
 | Test or check | Change | Now |
 |---|---|---|
-| `pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s` | 16 seeds instead of 64 | Not restored yet |
+| `pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s` | 16 seeds instead of 64 | It stays. A run of the other 56 seeds was ended after 26 CPU-minutes on a loaded machine, with no failure until then |
 | `abort_takes_effect_at_each_stage_of_a_failover` | No stop during a copy | Restored |
 | `migration_names_only_replicas_with_the_memory_of_the_primary` | Players could wait for 1 MiB of pages | None again, except with two members |
 | `migration_reaches_its_named_host_after_a_damaged_backup_is_replaced` | The former backup could be displaced | Restored, in either order |
@@ -229,3 +229,46 @@ These have kept their names:
 | 1 | commands/signals | `stops_a_match_whose_processes_both_hang` |
 | 1 | commands/stalled_spares | `assert_takeover_uses_replacement` |
 
+## Changes after 93c1c224
+
+Every change of an existing test, checker, expected failure and page of the manual was read, up to `d3ed1afc`. None of these was run for this reading.
+
+| Loosened test | Change | Judgement |
+|---|---|---|
+| `a_background_job_delays_no_tick`, `a_background_job_of_large_syscalls_delays_no_tick` | A measured gap of 45 ms became the order of ticks and slices in virtual time, and the bytes of a slice. They decide CI again | **Not as strict.** They run without calibration and count 4 ms for any slice, so a slower translator, a costlier step or a wrong calibration passes. Only the benchmark `time_slices` has the 45 ms, and CI does not run it. The job `copy` is a tenth as long |
+| `a_background_job_of_scans_or_single_steps_delays_no_tick`, `the_first_job_of_a_worker_with_short_runs_delays_no_tick` | The same, although these two had decided CI. The job `scan` is a tenth as long | Not as strict |
+| `a_background_job_of_page_faults_delays_no_tick` (SL7) | 45 ms became 30,000 pages a slice, with half the table. Its case is deleted | It catches the former stall. A slice of that size exceeds 45 ms from about 0.4 µs a fault |
+| Four tests of hangs | They wait 6 or 12 s instead of 3 or 6 s | It follows the longer hang timeout below. The lower bound is new |
+| `check_names_the_cause_of_an_overload` | The thread sleeps first, and computes in 400 branches instead of 120,000 | Another workload, for the shorter slices. The assertions remain |
+| The seeds of FS7 and TC1 | 25 delays each, where the expected failures had tried 100 | Weaker, but with five seeds instead of two |
+| `allocates_from_a_pool_and_rolls_a_template_out_beside_an_allocated_match` | A wait of 120 s instead of 60 s | It follows the probation below |
+| `each_kind_of_change_reaches_the_next_match_and_gives_the_tree_of_a_first_scan` | The earlier hard link is now inside the tree | A write through an earlier link outside it is no longer tried. One through a new link is |
+| The tests of lost matches | Their downloads must fail after the last byte, where they had to succeed | As strict. They compare the same bytes |
+| The expected failure of YI4 | It awaits a request of unknown length | As strict. Its former scenario now passes |
+| The driver of the quorum's own cluster | A probe step may exceed the limit of held steps | It follows the product |
+
+The tests of fanotify and of `continue-connected` left with those mechanisms. The three changes of the simulator's checker are stricter. The new expected failures each name their condition.
+
+| Weaker or changed promise | Before | Now |
+|---|---|---|
+| The hang timeout of a translated thread | 60 s | Three times as long (SL10) |
+| The cost of translation | Up to about twice | 1.2 to 2.8 times |
+| The fault of one follower of four | Players notice nothing | No output waits for it |
+| An allocation | In milliseconds | Without waiting for a start |
+| A start | 0.15 to 0.22 s, and 0.13 s of CPU | 0.50 to 0.67 s and 2 s, measured under load. That is the cost of the fix of CF1 |
+| The default `memory_capacity` | The physical memory | Eight ninths of it (JL5) |
+| A declared system directory beyond the limits | The match started without a copy | The start fails (ST15) |
+| A rollout | It replaced ready matches at once | After a probation of a minute (BO12) |
+| Tombstones of matches | Deleted within 22 minutes of their expiry | Within 30 minutes, by an agent that has run for 2 hours |
+| Wall clocks | No promise depended on them | The manual lists eight lifetimes and orders that do |
+| `match logs` and `match recording` of a match that died with an agent | Exit code 0 | Exit code 1 after the saved bytes (BL4). A script that follows the released manual sees a new failure |
+| Connections that may await a request of unknown length at the limit of unread inputs | 64 | 60 (YI4) |
+
+| New surface | For |
+|---|---|
+| `POST /v1/relay-groups/NAME/table`, which a token of the scope `relay` may call | DC1. That scope could only read routes before |
+| The metric `reachable`, the alert `UnderstudyHostUnreachable`, and a further condition of `/readyz` | MA5 |
+| `fleet-ID` and `other-fleets/` in the state directory | DR2 |
+| `RLIMIT_FSIZE` and `RLIMIT_CPU` take effect | BE5 |
+
+Each belongs to the fix of a bug. No option was added, and the value `continue-connected` was removed.
