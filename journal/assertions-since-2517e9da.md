@@ -231,7 +231,7 @@ These have kept their names:
 
 ## Changes after 93c1c224
 
-Every change of an existing test, checker, expected failure and page of the manual was read, up to `d3ed1afc`. None of these was run for this reading.
+Every change of an existing test, checker, expected failure and page of the manual was read, up to `eed6b83b`. None of these was run for this reading.
 
 | Loosened test | Change | Judgement |
 |---|---|---|
@@ -247,7 +247,7 @@ Every change of an existing test, checker, expected failure and page of the manu
 | The expected failure of YI4 | It awaits a request of unknown length | As strict. Its former scenario now passes |
 | The driver of the quorum's own cluster | A probe step may exceed the limit of held steps | It follows the product |
 
-The tests of fanotify and of `continue-connected` left with those mechanisms. The three changes of the simulator's checker are stricter. The new expected failures each name their condition.
+The tests of fanotify and of `continue-connected` left with those mechanisms. The three changes of the simulator's checker are stricter. The new expected failures each name their condition, and that of CS1 now bounds its excess.
 
 | Weaker or changed promise | Before | Now |
 |---|---|---|
