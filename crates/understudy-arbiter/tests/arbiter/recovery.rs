@@ -118,12 +118,14 @@ async fn only_the_tombstone_of_a_match_proves_its_removal_across_a_loss() {
 #[tokio::test]
 async fn an_ended_match_that_gives_way_is_removed_only_if_the_order_is_proven() {
     let (mut shards, agent) = start_shards(1).await;
-    let (ordered, mut released) = (create_ended_match("a", 1, 0), create_ended_match("b", 2, 0));
+    let [mut ordered, mut released, contradicted] =
+        [("a", 1), ("b", 2), ("c", 3)].map(|(name, id)| create_ended_match(name, id, 0));
+    (ordered.descriptor.created_at, released.descriptor.created_at) = (WallTime(0), WallTime(0));
     released.descriptor.start_revision = Revision(0);
     let revision = store_match(&agent, &ordered).await.revision;
     shards[0].replace_data(None).await.unwrap();
     detect_loss(&agent, 0).await;
-    for (earlier, expected) in [(ordered, true), (released, false)] {
+    for (earlier, expected) in [(ordered, true), (released, false), (contradicted, false)] {
         let MatchDescriptor { id, name, .. } = &earlier.descriptor;
         let later = create_ended_match(name, id.0 + 10, 0);
         for record in [&earlier, &later] {

@@ -5,13 +5,16 @@ use crate::ids::{Epoch, Revision};
 use crate::time::WallTime;
 
 impl MatchDescriptor {
-    /// Returns whether the arbiter has shown that this match started after `other`, which has the same name.
+    /// Returns whether this match is known to have started after `other`, which has the same name. A rollback that no
+    /// agent has detected repeats revisions, so the clocks must not contradict them.
     pub fn is_started_after(&self, other: &Self) -> bool {
-        other.start_revision != Revision(0) && self.start_revision > other.start_revision
+        other.start_revision != Revision(0)
+            && self.start_revision > other.start_revision
+            && self.created_at > other.created_at
     }
 
     /// Returns whether this match gets the name if `other` claims it too. Unless [`Self::is_started_after`] holds,
-    /// that is a guess about a match of an earlier release, and proves no removal.
+    /// that proves no removal.
     pub fn has_priority_over(&self, other: &Self) -> bool {
         (self.start_revision, self.created_at) > (other.start_revision, other.created_at)
     }
