@@ -16,14 +16,14 @@ use crate::results::kill_hosts;
 use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
-async fn back_up_data(etcd: &mut LocalEtcd) -> TempDir {
+pub async fn back_up_data(etcd: &mut LocalEtcd) -> TempDir {
     let backup = TempDir::new().unwrap();
     etcd.back_up_data(backup.path()).await.unwrap();
     backup
 }
 
 /// Makes all commands use the agent of host-1.
-fn select_first_agent(cluster: &TestCluster) {
+pub fn select_first_agent(cluster: &TestCluster) {
     let mut config = load_admin_config(cluster);
     config.endpoints.truncate(1);
     config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();

@@ -18,9 +18,10 @@ use crate::support::{TIMEOUT, TestCluster, is_process_alive};
 /// Longer than any lease, and than the gap that `stopped_clock.c` omits.
 const PAUSE: Duration = Duration::from_secs(1);
 
-fn restart_with_stoppable_clock(cluster: &TestCluster, host: &str) {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/stopped_clock.c");
-    let library = cluster.get_path("stopped_clock.so");
+/// Restarts the agent of `host` with the preloaded library whose source is `name`.c.
+pub fn restart_with_library(cluster: &TestCluster, host: &str, name: &str) {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/commands/{name}.c"));
+    let library = cluster.get_path(format!("{name}.so"));
     compile_source(&source, &["-shared", "-fPIC"], &library).unwrap();
     let pid = cluster.read_agent_pid(host);
     cluster.signal_host(host, Signal::KILL);
@@ -51,7 +52,7 @@ fn send_join(socket: &UdpSocket, token: &ConnectToken, primary: SocketAddr) {
 #[test]
 fn a_primary_whose_clock_stood_still_sends_nothing_until_its_backup_answers() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
-    restart_with_stoppable_clock(&cluster, "host-1");
+    restart_with_library(&cluster, "host-1", "stopped_clock");
     cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
     let token: ConnectToken = cluster.run_command("match token one").trim().parse().unwrap();
     let primary = token.agents[0];
