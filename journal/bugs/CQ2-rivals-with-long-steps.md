@@ -22,7 +22,7 @@ A primary also counted the member from which it withheld the log as a missing qu
 
 | On real agents, with two members | Before | After |
 |---|---|---|
-| Ticks of 0.6 s, and the loser spins (CL1) | All 14 still frozen after 6 or 17 s, with a takeover every 300 ms | 75 of 77 play within 4.4 s. One [lost its working process](hung-rival-skips-its-probe-step.md), and one stayed frozen for 17 s |
+| Ticks of 0.6 s, and the loser spins (CL1) | All 14 still frozen after 6 or 17 s, with a takeover every 300 ms | 75 of 77 play within 4.4 s. One [lost its working process](hung-rival-skips-its-probe-step.md), and one [stayed frozen](pauses-hide-a-hung-follower.md) for 17 s |
 | Ticks of 1.2 s, the first partition of a match. One member's step then takes over 4 s | 2.2 to 2.4 s | 4.3 to 6.0 s |
 | The later partitions | 0.4 to 2.3 s | 0.1 to 2.0 s |
 

@@ -16,10 +16,26 @@ None of 8,000 scenarios loses the match now.
 
 The same search showed freezes under a starved primary whose only follower was ahead of the log, and so could never overtake it. A step on an overloaded host now counts as blocked after 1 s if no follower can run it, and the host of one is not overloaded.
 
-**Cost.** One byte in a report. A member of two that has missed a whole epoch no longer adopts it, so the other needs a copy even if the claimant had run no record of its own.
+## Three members
+
+The same search with three members and two hung processes lost 21 of 2,500 matches by discarding the third process. A plain partition of 400 ms lost 10 of 10.
+
+| Cause | Rule |
+|---|---|
+| No probe step ran if one other follower seemed to work | Only two such followers make it unnecessary. A claimant keeps its own log with three members too |
+| A background copy overwrote the process while the log was still withheld | It waits for the probe step |
+
+**Open (DQ1).** 2 of 1,200 scenarios still lose the match, against 10 before. A background copy overwrites a follower that lacks a file, or one that is ahead of a log with no later record, since the other follower has not been found stalled yet.
+Keeping the process in each repair of three members would close that. It would cost each of them a second process, and a whole copy whenever the log discards the first meanwhile, so it was not done.
+`copy_from_two_hung_members_does_not_overwrite_a_follower_that_lacks_a_file` is expected to fail.
+
+## Cost and tests
+
+**Cost.** With three members, a former primary with further records gets the log one step later. One byte in a report. A member of two or three that has missed a whole epoch no longer adopts it, so the other needs a copy even if the claimant had run no record of its own.
 
 **What remains.** A probe step can be short although the next tick never ends, for example if it only delivers a clock sample. In 1 of 77 runs on real agents, with memory that was changed so that each later tick spins, that process
 won at once, probably in this way, and its copy carried the damage. No finite number of steps excludes that, and two members cannot outvote a damaged one (NC1).
 Two of the 8,000 scenarios freeze for slightly over 3 s under starvation. In one, a vote takes the time for which the follower was cut off for the length of the step, and waits half as long again.
 
 **Tests.** `hung_process_never_discards_the_working_one` fails without each of the first three rules. `successor_that_spins_does_not_discard_a_process_in_its_first_further_step` shows the first.
+The two other tests of `rival_search.rs` show the rules for three members.

@@ -68,6 +68,15 @@ The check was wrong in these:
 
 Keeping the steps with output in a snapshot did not fix 2643534, whose match has no output, and was dropped.
 
+## The seeds from 3,000,000 on
+
+| Seeds | Code | Failures |
+|---|---|---|
+| 3,000,000 to 3,019,999 | 93c1c224 with [narrower checks](../second-reading-of-changed-tests.md#three-checks-of-the-simulator-that-were-wider-than-needed) | 1, since fixed |
+| 3,020,000 to 3,059,999 | The fixes of CQ2, FS7 and DR1 | None |
+| 0 to 23,999 | The [rules for a hung rival](hung-rival-skips-its-probe-step.md) of two members | None |
+| 3,060,000 to 3,079,999 | Those for three members too | 1: seed 3067704, which also fails on 93c1c224 |
+
 ## Open
 
 `understudy-sim replay SEED --stored crates/understudy-sim/tests/simulation/open_failures.jsonl` runs each. Some fail only with the delays of a neighbouring seed.
@@ -79,5 +88,5 @@ The seeds of [FS7](FS7-follower-without-a-file.md), and two of [TC1](TC1-absence
 | 2643534 with `--spinning-spares` (TC1) | 17 | A sole survivor waits for a former member that spins. The match has no player | Without output, nothing shows that the learner is behind and not in a long step |
 | 1968101 | 22 | After a vote of 15 s, 3 s without updates and a further takeover, one player needs over 3 s to find the primary | Nothing |
 | 2417019 | 3 | An urgent copy goes to a host that loses 10% of its packets, and advances too slowly | Nothing. Placement does not avoid lossy hosts |
-| 1650782, 2683360 | 1 each | A lazy follower is replaced while it runs a tick of over 1 s. In the second, the primary is new and does not know how long that step takes | Nothing. It costs a copy, and no freeze |
+| 1650782, 2683360, and probably 3067704 | 1 each for the first two | A lazy follower is replaced while it runs a tick of over 1 s. In the second, the primary is new and does not know how long that step takes | Nothing. It costs a copy, and no freeze |
 | 2319674 | 2 | A crowded member begins its move 60 s after a transfer to its host has stalled, just as the time for recovery ends | Nothing |

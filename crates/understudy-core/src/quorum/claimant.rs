@@ -255,13 +255,13 @@ impl Claimant {
             return false;
         }
         // A log with other records could discard the local process, and its source has no working one to replace that.
-        // An idle process has not shown that it works, so the only other one does not count.
-        let is_pair = state.configuration.members.len() == 2;
+        // An idle process has not shown that it works, and with under four members all others may have failed.
+        let needs_evidence = !state.has_spare_member();
         let is_harmful = |member: &SealedMember| {
             state.process.as_ref().is_some_and(|process| {
                 member.reply.log_end.epoch > log_end.epoch
                     || (member.reply.log_end > log_end && process.is_ahead_of_log())
-            }) && (is_pair
+            }) && (needs_evidence
                 || member.reply.execution.process.is_none()
                 || member.reply.is_process_stalled)
         };

@@ -8,11 +8,10 @@ use understudy_sim::{Outcome, Violation, create_spinning_variant};
 use crate::fleet::list_late_seeds;
 use crate::isolated_hosts::{plan_arbiter_partition, run_early_crashes};
 use crate::large_matches::check_race_of_members;
-use crate::long_steps::plan_single_preemption;
 use crate::plans::{SETTLED_TIME, plan_fault};
 use crate::quorum_promises::count_losses_after_drift;
 use crate::spares::{START, run_with_replay};
-use crate::variants::{SEED_COUNT, run_choices, run_with_trace};
+use crate::variants::{run_choices, run_with_trace};
 
 /// Like `assert_freeze`, with a message that begins with `issue_id`.
 fn assert_freeze_of_issue(issue_id: &str, outcomes: &[Outcome], max_milliseconds: u64) {
@@ -103,20 +102,6 @@ fn damaged_primary_of_two_members_is_replaced() {
     let faults = [plan_fault(START, Primary, Fault::Drift, 0)];
     let outcomes = run_choices(&[Copies::Two], 3, &faults, |_| {});
     assert!(outcomes.iter().all(|it| !it.is_primary_damaged), "NC1: the damaged copy wins");
-}
-
-/// A preempted result equals no other, so one result stands against one.
-#[test]
-#[should_panic(expected = "DT1: MajorityWins")]
-fn preempted_follower_of_three_members_does_not_let_a_damaged_primary_win() {
-    for (seed, preempted_index) in (0..SEED_COUNT).flat_map(|seed| [(seed, 1), (seed, 2)]) {
-        let mut scenario = Scenario::new(seed, 3, plan_single_preemption(3, preempted_index));
-        scenario.matches[0].copies = Copies::Three;
-        match run_with_trace(scenario) {
-            Ok(outcome) => assert!(!outcome.is_primary_damaged, "{outcome:?}"),
-            Err(Violation { property, message, .. }) => panic!("DT1: {property:?}: {message}"),
-        }
-    }
 }
 
 /// No host is free, so the backup exchanges its role with a later member.

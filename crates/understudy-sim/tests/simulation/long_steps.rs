@@ -217,7 +217,7 @@ fn uncertified_copy_of_a_damaged_primary_does_not_outvote_the_backup() {
 }
 
 /// Plans a long step that a drifted primary skips. The host of one follower is slower, so only that one is preempted.
-pub fn plan_single_preemption(member_count: usize, preempted_index: usize) -> Vec<PlannedFault> {
+fn plan_single_preemption(member_count: usize, preempted_index: usize) -> Vec<PlannedFault> {
     let mut faults = vec![plan_fault(DAMAGE_TIME, Primary, Fault::Drift, 0)];
     faults.extend((1..member_count).map(|index| {
         let computation = create_computation(1, 900, index == preempted_index);
@@ -234,6 +234,34 @@ fn preempted_follower_does_not_support_a_primary_that_skips_a_long_step() {
             &FOUR_MEMBERS,
             &plan_single_preemption(4, preempted_index),
         ));
+    }
+}
+
+#[test]
+fn preempted_follower_of_three_members_does_not_let_a_damaged_primary_win() {
+    for preempted_index in 1..3 {
+        let outcomes = run_layouts(&THREE_MEMBERS, &plan_single_preemption(3, preempted_index));
+        assert_intact_primary(&outcomes);
+        assert_each(&outcomes, |it| it.takeover_count == 1 && it.undecided_count == 1);
+    }
+}
+
+/// The preemption is reported before or after the primary has finished the step.
+#[test]
+fn preempted_follower_of_three_members_does_not_let_a_damaged_follower_win() {
+    for (primary_milliseconds, preempted_milliseconds) in [(400, 1_000), (1_000, 400)] {
+        let faults = [
+            plan_fault(DAMAGE_TIME, Primary, create_computation(1, primary_milliseconds, false), 0),
+            plan_fault(
+                DAMAGE_TIME,
+                Member(1),
+                create_computation(1, preempted_milliseconds, true),
+                0,
+            ),
+            plan_fault(DAMAGE_TIME, Member(2), Fault::Drift, 0),
+            plan_run_length(5_000),
+        ];
+        assert_each(&run_layouts(&THREE_MEMBERS, &faults), |it| it.takeover_count == 0);
     }
 }
 

@@ -10,7 +10,9 @@ use understudy_sim::scenario::{
 use understudy_sim::time::{MILLISECOND, SECOND};
 
 use crate::plans::{START, plan_fault};
-use crate::variants::{assert_each, assert_failovers, assert_freeze, run_faults, run_variants};
+use crate::variants::{
+    assert_each, assert_failovers, assert_freeze, run_choices, run_faults, run_variants,
+};
 
 /// Makes the match use 70% of a core, and so catch up slowly.
 fn configure_busy_match(scenario: &mut Scenario) {
@@ -298,4 +300,17 @@ fn matches_do_not_circulate_among_hosts_that_are_all_slow() {
             "seed {seed} with stalls of {milliseconds} ms: {takeover_count} takeovers"
         );
     }
+}
+
+#[test]
+fn follower_that_hangs_is_replaced_although_its_primary_pauses_often() {
+    let stall = Stall { interval: 700 * MILLISECOND, duration: 130 * MILLISECOND };
+    let faults = [
+        plan_fault(4_000, Primary, Fault::StarveHost(stall), 10_000),
+        plan_fault(4_100, Backup, Fault::SpinProcess, 10_000),
+    ];
+    let outcomes = run_choices(&[Copies::Two], 2, &faults, |scenario| {
+        scenario.cluster.failure_timeout = std::time::Duration::from_millis(500);
+    });
+    assert_freeze(&outcomes, 3_000);
 }

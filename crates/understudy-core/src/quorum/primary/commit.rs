@@ -197,6 +197,9 @@ impl Primary {
         self.measure_step_lag(now, state);
         if let Some(process) = &state.process {
             self.votes.record_step(now, process.get_executed_step());
+            if state.timers.has_expired(Timer::LateStep, now) {
+                self.long_step = self.long_step.max(process.get_executed_step());
+            }
         }
     }
 

@@ -29,10 +29,18 @@ impl Primary {
             .then_some(step)
     }
 
-    /// Returns whether the log would discard the process of `member`, and leave only the local one.
+    /// Returns whether the log would discard the process of `member`, and leave so few that all may have failed.
     fn has_conflict(&self, state: &ReplicaState, member: &Progress) -> bool {
         self.find_divergence(state, member).is_some_and(|step| state.log.get_end().step > step)
-            && !self.list_members().any(|it| it.is_log_matched() && self.can_verify(it))
+            && self.list_members().filter(|it| it.is_log_matched() && self.can_verify(it)).count()
+                < 2
+    }
+
+    /// Returns whether the process of `member` conflicts with the log, and the local one has finished no step since.
+    pub(super) fn awaits_probe_step(&self, state: &ReplicaState, member: &Progress) -> bool {
+        let executed_step = state.process.as_ref().map(|process| process.get_executed_step());
+        self.has_conflict(state, member)
+            && self.probe_step.is_none_or(|step| Some(step) > executed_step)
     }
 
     /// Starts or ends the wait for a step that shows that the local process works.

@@ -297,6 +297,12 @@ impl Primary {
         if follower.is_ahead_of_log() && !self.has_run_adopted_log(state) {
             return false;
         }
+        // A copy discards the process as the log would, unless it is the last.
+        if self.awaits_probe_step(state, follower)
+            && !self.is_last_successor(state, follower.get_id())
+        {
+            return false;
+        }
         let attested = follower.execution.map(|it| it.attestations.get_latest());
         follower.is_process_missing()
             || attested.is_some_and(|it| it.epoch == state.get_epoch() || has_result(it))

@@ -372,7 +372,13 @@ impl Primary {
         if lag >= if is_starved { tolerance } else { VOTE_TIMEOUT } {
             ballots[0] = Ballot::Absent;
         }
-        let result = self.decide_vote(now, state, &ballots)?;
+        let result = match self.decide_vote(now, state, &ballots)? {
+            VoteResult::Undecided(0) if self.has_skipped_computation() => {
+                let index = ballots[1..].iter().position(|it| matches!(it, Ballot::Finished(_)));
+                VoteResult::Undecided(index.map_or(0, |index| index + 1))
+            }
+            result => result,
+        };
         if result.get_winner_index() > 0 {
             let cause =
                 if is_overtaken { TakeoverCause::PrimaryStalled } else { TakeoverCause::Drift };
@@ -407,6 +413,14 @@ impl Primary {
         let decided_step = state.process.as_ref()?.get_executed_step();
         (self.votes.output, self.votes.decided_step) = (None, decided_step);
         None
+    }
+
+    /// Returns whether a follower was preempted in a step that was not even late here. If a further follower has another
+    /// result too, one damaged replica can only be this one.
+    fn has_skipped_computation(&self) -> bool {
+        (self.followers.iter().filter(|it| it.is_voter())).any(|it| {
+            it.get_matched_process().and_then(|it| it.preempted_step) > Some(self.long_step)
+        })
     }
 
     fn decide_vote<T: Copy + Eq>(

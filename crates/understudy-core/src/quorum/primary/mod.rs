@@ -62,8 +62,12 @@ pub(super) struct Primary {
     started_at: HostTime,
     /// The end of the start entry, or of a later retraction.
     start_offset: u64,
+    /// The latest step that was late here, or that an earlier primary has appended. All later ones were short.
+    long_step: Step,
     /// No earlier primary has a lease after this time.
     lease_wait_end: HostTime,
+    /// The time of the latest update.
+    updated_at: HostTime,
     /// The end of the latest local pause. Answers to earlier requests confirm nothing.
     resumed_at: HostTime,
     /// Whether no update since then has had the answers of a commit quorum.
@@ -159,7 +163,9 @@ impl Primary {
             replica: state.get_id(),
             started_at: now,
             start_offset: start.position.offset,
+            long_step: state.log.get_end().step,
             lease_wait_end,
+            updated_at: now,
             resumed_at: HostTime(0),
             is_resuming: false,
             delayed_at: HostTime(0),
@@ -327,7 +333,8 @@ impl Primary {
 
     pub fn record_delay(&mut self, now: HostTime) {
         self.delayed_at = now;
-        self.followers.iter_mut().for_each(|follower| follower.record_delay(now));
+        let delay = now - self.updated_at;
+        self.followers.iter_mut().for_each(|follower| follower.record_delay(now, delay));
     }
 
     pub fn record_gone(&mut self, replica: ReplicaId) {
@@ -389,6 +396,7 @@ impl Primary {
         state: &mut ReplicaState,
         environment: &mut impl Environment,
     ) {
+        self.updated_at = now;
         self.is_resuming = self.is_resuming && !self.is_confirmed_since(self.resumed_at);
         // During a late local step, a follower may run it too before it reports the earlier ones.
         let process =

@@ -347,7 +347,8 @@ impl Progress {
     }
 
     /// Restarts its timeouts, since its answer may be unread. Only the first delay after a report does.
-    pub fn record_delay(&mut self, now: HostTime) {
+    /// A report does not end a stall, so those timeouts are only extended by `delay`, or they might never expire.
+    pub fn record_delay(&mut self, now: HostTime, delay: Duration) {
         if std::mem::replace(&mut self.has_restarted_timeouts, true) {
             return;
         }
@@ -356,8 +357,9 @@ impl Progress {
             self.waiting_since = self.waiting_since.map(|_| now);
         }
         self.catch_up_start = None;
-        self.blocked_since = self.blocked_since.map(|_| now);
-        (self.last_received_at, self.stepped_at) = (now, now);
+        let postpone_time = |time: HostTime| (time + delay).min(now);
+        self.blocked_since = self.blocked_since.map(postpone_time);
+        (self.last_received_at, self.stepped_at) = (now, postpone_time(self.stepped_at));
     }
 
     /// Estimates when its process reaches `awaited_step`, which is released. A snapshot takes `get_copy_time`.
