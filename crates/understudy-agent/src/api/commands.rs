@@ -246,6 +246,10 @@ pub(super) async fn remove_match(
     // The first agent has deleted the record.
     if is_forwarded && let Some(Ok(id)) = query.id.as_ref().map(|id| u64::from_str_radix(id, 16)) {
         state.expiry.record_removal(MatchId(id));
+        // This writes the mark, which the first agent takes to outlast a restart.
+        if let Some(copy) = state.node.get_results().store.find_copy(MatchId(id)) {
+            state.load_saved_record(&copy).await;
+        }
         state.node.get_results().request_reconciliation(MatchId(id));
         return Ok(StatusCode::NO_CONTENT);
     }
