@@ -14,4 +14,4 @@ hears dead ones, and a running host joins the roster itself.
 **What remains.** If the loss takes the removal too, an agent that has not listed the hosts since still adds the host. So does one that knows the host only from heartbeats, because it was paused or cut off
 right after that host joined. A second `host remove` ends that wait.
 
-**Test.** The script of the find passes. The suite has none yet: a first one paused an agent before its first poll of the hosts, and so met the second remainder in 7 of 20 runs.
+**Test.** `a_recovery_does_not_wait_for_hosts_that_were_removed_just_before_the_backup`. Its first version paused an agent before its first poll of the hosts, and so met the second remainder in 7 of 20 runs.

@@ -171,6 +171,14 @@ impl ApiState {
             arbiter.get_record_from_shard::<MatchRecord>(shard_index, &descriptor.name).await?;
         let is_stored = stored.as_ref().is_some_and(|it| it.value.descriptor.id == descriptor.id);
         if *is_removed {
+            // After a restart, this record may be the only evidence of a rollback, which repeats revisions until it is
+            // detected.
+            if let Some(revision) = revision
+                && !self.expiry.has_observed_end(descriptor.id)
+                && !self.may_have_expired(copy, record).await
+            {
+                arbiter.evaluate_match_record(descriptor, *revision, stored).await?;
+            }
             if is_stored {
                 arbiter.repeat_removal(descriptor, self.expiry.get_retention(record, [])).await?;
             }

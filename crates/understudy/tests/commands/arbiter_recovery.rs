@@ -13,8 +13,9 @@ use crate::arbiter_data_loss::{
     AGENT_CONFIG, Player, start_etcd, start_hosts, start_match, wait_for_listing,
 };
 use crate::results::kill_hosts;
+use crate::shifted_clock::run_match;
 use crate::shutdown::ChildAgent;
-use crate::support::{TIMEOUT, TestCluster, get_text};
+use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
 pub async fn back_up_data(etcd: &mut LocalEtcd) -> TempDir {
     let backup = TempDir::new().unwrap();
@@ -39,6 +40,50 @@ fn wait_for_refusal(cluster: &TestCluster, hosts: &str) {
         text.contains(&format!("have not reported their matches: {hosts};"))
     };
     wait_until(names_hosts, TIMEOUT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_does_not_wait_for_hosts_that_were_removed_just_before_the_backup() {
+    let (mut etcd, cluster) = start_hosts(4).await;
+    // An agent that starts reads all host records. Heartbeats alone give no revision.
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    cluster.restart_dead_agents();
+    select_first_agent(&cluster);
+    let hosts = ["host-3", "host-4"];
+    let pids = hosts.map(|host| cluster.read_agent_pid(host));
+    hosts.iter().for_each(|host| cluster.signal_host(host, Signal::TERM));
+    wait_until(|| !pids.into_iter().any(is_process_alive), TIMEOUT);
+    // The agent of host-2 cannot list the hosts between their removal and the restore.
+    cluster.signal_host("host-2", Signal::STOP);
+    for host in hosts {
+        let mut removal = cluster.create_command(&format!("host remove {host}"));
+        wait_until(|| removal.output().unwrap().status.success(), TIMEOUT);
+    }
+    let backup = back_up_data(&mut etcd).await;
+    cluster.run_command("host cordon host-1");
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let log_path = cluster.get_path("cluster/hosts/host-1/agent.log");
+    wait_until(|| fs::read_to_string(&log_path).unwrap().contains("has lost data"), TIMEOUT);
+    cluster.signal_host("host-2", Signal::CONT);
+    wait_until(|| cluster.create_command("match list").output().unwrap().status.success(), TIMEOUT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_record_of_a_removed_match_shows_a_rollback_after_a_restart_of_all_agents() {
+    let (mut etcd, cluster) = start_hosts(2).await;
+    select_first_agent(&cluster);
+    let backup = back_up_data(&mut etcd).await;
+    let id = run_match(&cluster, "one", "host-2");
+    let path = cluster.get_path(format!("cluster/hosts/host-1/state/results/{id}/record"));
+    cluster.run_command("match remove one");
+    wait_until(
+        || String::from_utf8_lossy(&fs::read(&path).unwrap()).contains(r#""is_removed":true"#),
+        TIMEOUT,
+    );
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    etcd.replace_data(Some(backup.path())).await.unwrap();
+    let agent = ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-1/agent.toml");
+    agent.wait_for_log("the arbiter has lost data");
 }
 
 #[tokio::test(flavor = "multi_thread")]
