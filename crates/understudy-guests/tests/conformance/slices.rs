@@ -20,6 +20,8 @@ const RESTORE_COUNT: u64 = 6;
 const SLOW_SLICE_TIME: Duration = Duration::from_millis(4);
 /// The interval of the ticks, and one such slice.
 const MAX_GAP: Duration = Duration::from_millis(38);
+/// Target T14, in the CPU time of calibrated slices.
+const MAX_MEASURED_GAP: Duration = Duration::from_millis(45);
 /// The CPU time of translated code that stands for a hang timeout of 1 s.
 const TRANSLATED_HANG_TIME: Duration = Duration::from_secs(3);
 /// The length of a `rep` instruction of the job `copy`.
@@ -31,7 +33,8 @@ fn build_server(command: &str) -> (ProgramSpec, TempDir) {
 }
 
 /// Runs the job of `command` after `warm_up_time`, with measured slices, and compares its result and its replay.
-fn check_background_job(command: &str, warm_up_time: Duration) {
+/// Returns the longest gap between the updates meanwhile.
+fn check_background_job(command: &str, warm_up_time: Duration) -> Duration {
     let (program, _directory) = build_server(command);
     let expected = SocketPlayer::start_native_server(&program).unwrap().run_job().unwrap();
     let options = RunnerOptions { digest_interval: Some(4), ..RunnerOptions::default() };
@@ -44,6 +47,15 @@ fn check_background_job(command: &str, warm_up_time: Duration) {
     let slice_count = transcript.slice_count - first_slice_count;
     assert!(slice_count >= 50, "{command}: only {slice_count} slices, {report}");
     check_replay(&player.runner, transcript.status.step.0 / RESTORE_COUNT);
+    report.longest_gap
+}
+
+fn check_measured_gaps(jobs: &[&str], warm_up_time: Duration) {
+    for job in jobs {
+        let gap = check_background_job(&format!("background_job.c {job}"), warm_up_time);
+        println!("{job}: the longest gap is {gap:?}");
+        assert!(gap <= MAX_MEASURED_GAP, "{job}: a gap of {gap:?}");
+    }
 }
 
 /// Runs `job` of `background_job.c` in virtual time, in which each slice takes [`SLOW_SLICE_TIME`]. No tick may wait for
@@ -120,10 +132,31 @@ fn a_background_job_of_large_syscalls_delays_no_tick() {
     check_jobs_in_c(&jobs, Duration::ZERO);
 }
 
+/// `scripts/test` ignores a failure of this test and the next (TT1).
+#[test]
+fn measured_slices_of_a_background_job_delay_no_tick() {
+    check_measured_gaps(&["sort 150", "sum 3000", "copy 300"], Duration::ZERO);
+}
+
+#[test]
+fn measured_slices_of_large_syscalls_delay_no_tick() {
+    check_measured_gaps(&["read 200", "random 200", "map 500"], Duration::ZERO);
+}
+
+#[test]
+fn measured_slices_of_scans_or_single_steps_delay_no_tick() {
+    check_measured_gaps(&["scan 3000", "flags 100000"], Duration::ZERO);
+}
+
+#[test]
+fn measured_slices_of_the_first_job_of_a_worker_delay_no_tick() {
+    check_measured_gaps(&["sort 150"], WARM_UP_TIME);
+}
+
 #[test]
 fn background_jobs_give_their_native_results_and_replay() {
     let jobs = ["sort 150", "sum 3000", "copy 300", "read 200", "random 200", "map 500"];
-    for job in jobs.into_iter().chain(["scan 3000", "flags 100000", "table 100000"]) {
+    for job in jobs.into_iter().chain(["table 100000"]) {
         check_background_job(&format!("background_job.c {job}"), Duration::ZERO);
     }
 }
@@ -193,7 +226,6 @@ fn a_tick_that_spins_for_another_thread_stays_translated() {
 #[test]
 fn the_first_job_of_a_worker_with_short_runs_delays_no_tick() {
     check_jobs_in_c(&[("sort 150", 1 << 20)], WARM_UP_TIME);
-    check_background_job("background_job.c sort 150", WARM_UP_TIME);
 }
 
 #[test]
