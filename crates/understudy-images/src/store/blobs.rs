@@ -40,7 +40,7 @@ impl BlobDirectory {
     /// Takes over the blobs in `directory`, and removes all else.
     pub fn open_directory(directory: PathBuf) -> io::Result<Self> {
         let mut blobs = HashMap::new();
-        for entry in fs::read_dir(&directory)? {
+        for entry in super::list_entries(&directory)? {
             let entry = entry?;
             match blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) {
                 Ok(hash) => {
@@ -179,6 +179,7 @@ impl BlobLease {
     /// Starts a blob of `size` bytes.
     pub fn create_blob(&self, size: u64) -> io::Result<BlobWriter<'_>> {
         self.check_free_space(size)?;
+        super::create_directory(&self.blobs.directory)?;
         let file = NamedTempFile::with_prefix_in("partial-", &self.blobs.directory)?;
         Ok(BlobWriter { lease: self, file, hasher: blake3::Hasher::new() })
     }

@@ -126,13 +126,36 @@ pub struct ImageStore {
     directory_lock: Mutex<()>,
 }
 
+fn create_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// An absent `directory` has no entries.
+fn list_entries(
+    directory: &Path,
+) -> io::Result<impl Iterator<Item = io::Result<fs::DirEntry>> + use<>> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        result => Some(result?),
+    };
+    Ok(entries.into_iter().flatten())
+}
+
 impl ImageStore {
     /// Opens or creates the store in `directory`.
     pub fn open_directory(directory: &Path) -> io::Result<Self> {
         let [description_directory, blob_directory] =
             ["descriptions", "blobs"].map(|it| directory.join(it));
         for directory in [&description_directory, &blob_directory] {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+            match create_directory(directory) {
+                // An agent starts on a full disk too. Each write repeats this.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                    ) => {}
+                result => result?,
+            }
         }
         let store = Self {
             description_directory,
@@ -140,7 +163,7 @@ impl ImageStore {
             images: Mutex::default(),
             directory_lock: Mutex::default(),
         };
-        for entry in fs::read_dir(&store.description_directory)? {
+        for entry in list_entries(&store.description_directory)? {
             let path = entry?.path();
             // The name of a description is its hash, so damage cannot change a command.
             let description = fs::read(&path).ok().and_then(|bytes| decode_value(&bytes).ok());
@@ -225,6 +248,7 @@ impl ImageStore {
             return Ok(image);
         }
         let image = Arc::new(self.load_image(description)?);
+        create_directory(&self.description_directory)?;
         let mut file = tempfile::NamedTempFile::new_in(&self.description_directory)?;
         file.write_all(&encode_value(&image.description))?;
         file.persist(self.get_description_path(&image.description))?;
