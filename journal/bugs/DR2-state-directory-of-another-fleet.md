@@ -19,6 +19,6 @@ The ID derives from the cluster key, so an ID for which the arbiter has `fleets/
 
 **Cost.** Foreign results take space until an operator deletes them.
 
-**What remains.** A directory that no agent of this release has opened names no fleet, and is adopted. Its matches are listed, but give way to those of this release, and have no revision that could suggest a data loss.
+**What remains.** A directory that no agent of this release has opened names no fleet, and is adopted. Its matches are listed, and one with a later wall time hides an ended match of its name, without removing it. They have no revision that could suggest a data loss.
 
 **Tests.** `the_results_of_another_fleet_are_kept_apart`, `results_outlast_a_new_cluster_key_and_then_an_empty_etcd`, `each_fleet_finds_only_its_own_state`.

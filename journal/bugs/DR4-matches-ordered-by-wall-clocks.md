@@ -6,8 +6,8 @@
 
 **Cause.** `created_at` ordered the two, and the loser got a tombstone and a mark on each disk.
 
-**Fix.** The descriptor has the revision of shard 0 at which the starting host found the name free. A match of an earlier release has none: it gives way to one that has, two of them still go by `created_at`,
-and neither case writes a tombstone or a mark. Nor does an order that the clocks contradict: if all agents restart with a rolled-back store and none has a later record on its disk, revisions repeat
+**Fix.** The descriptor has the revision of shard 0 at which the starting host found the name free. A match of an earlier release has none: beside one, [`created_at` still decides](EV3-match-without-a-revision-always-loses.md),
+and writes no tombstone or mark. Nor does an order that the clocks contradict: if all agents restart with a rolled-back store and none has a later record on its disk, revisions repeat
 until a late host detects that.
 
 **Rejected.**

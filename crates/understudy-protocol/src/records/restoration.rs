@@ -16,6 +16,9 @@ impl MatchDescriptor {
     /// Returns whether this match gets the name if `other` claims it too. Unless [`Self::is_started_after`] holds,
     /// that proves no removal.
     pub fn has_priority_over(&self, other: &Self) -> bool {
+        if [self, other].iter().any(|it| it.start_revision == Revision(0)) {
+            return self.created_at > other.created_at;
+        }
         (self.start_revision, self.created_at) > (other.start_revision, other.created_at)
     }
 }
@@ -133,7 +136,7 @@ mod tests {
                 created_at: WallTime(time),
                 ..create_record((1, 1, Ended)).descriptor
             });
-        for (winner, loser) in [(&second, &first), (&current, &second)] {
+        for (winner, loser) in [(&second, &first), (&second, &current)] {
             assert!(winner.has_priority_over(loser) && !loser.has_priority_over(winner));
             assert!(!winner.is_started_after(loser) && !loser.is_started_after(winner));
         }
