@@ -10,4 +10,7 @@
 
 One that reaches only the arbiter now counts the absence of all followers. It could already decide without them after 15 s in its own epoch, so no vote ends sooner than it would have without a takeover.
 
+At first a follower counted that time too. An independent test pointed out that a deposed primary, cut off from all hosts for 15 s, would then report running members as absent to its successor.
+Only a primary counts it now. That change comes from reading, and has no test of its own.
+
 **Test.** `vote_ends_after_15_s_although_the_only_live_follower_is_cut_off` runs both scenarios with the delays of 25 seeds. 27 of those 50 runs failed before.

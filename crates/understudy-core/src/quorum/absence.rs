@@ -53,8 +53,9 @@ impl Absences {
 }
 
 impl Node {
-    /// Samples the health of the peers, if that is due. A replica that was paused, or that hears neither a peer nor the
-    /// arbiter, has no evidence on them, so that interval does not count.
+    /// Samples the health of the peers, if that is due. A replica that was paused, or that hears no peer, has
+    /// no evidence on them, so that interval does not count. For a primary the arbiter suffices: if it were cut off
+    /// from running members, the record would soon depose it.
     pub(super) fn sample_absences(&mut self, now: HostTime, environment: &impl Environment) {
         let interval = now - self.state.absences.sampled_at;
         if interval < KEEPALIVE_INTERVAL {
@@ -63,7 +64,8 @@ impl Node {
         let is_alive = |agent| environment.get_health(agent) == PeerHealth::Alive;
         let has_evidence = interval < QUORUM_TIMEOUT
             && (self.list_peers().any(|peer| is_alive(peer.host.agent))
-                || environment.get_host_report().is_arbiter_answering);
+                || (self.get_primary().is_some()
+                    && environment.get_host_report().is_arbiter_answering));
         let increment = if has_evidence { interval } else { Duration::ZERO };
         let mut entries = std::mem::take(&mut self.state.absences.entries);
         entries.retain(|entry| {
