@@ -66,11 +66,6 @@ impl Buffers {
         self.remaining_length
     }
 
-    /// Returns a cursor over at most `length` of the remaining bytes.
-    pub fn limit_length(self, length: usize) -> Self {
-        Self { remaining_length: self.remaining_length.min(length), ..self }
-    }
-
     /// Returns the address of the remaining bytes, if they are known to be contiguous.
     pub fn get_contiguous_address(&self) -> Option<u64> {
         (self.remaining_length as u64 <= self.segment_length).then_some(self.address)

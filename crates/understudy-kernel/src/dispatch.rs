@@ -2,13 +2,12 @@
 
 use libc::{AT_FDCWD, AT_REMOVEDIR, AT_SYMLINK_NOFOLLOW};
 
-use crate::buffers::Buffers;
+use crate::buffers::{Buffers, Source};
 use crate::context::Context;
 use crate::duration::{TimeFormat, decode_millisecond_timeout};
 use crate::failure::*;
 use crate::fs::attributes::TimesFormat;
 use crate::fs::resolve::{PathArgument, Target};
-use crate::split_transfer::Direction::{Read, Write};
 use crate::transfer::{decode_offset, decode_optional_offset};
 
 impl Context<'_> {
@@ -33,14 +32,16 @@ impl Context<'_> {
         let file_target = Target::Descriptor(descriptor);
 
         let result = match number {
-            libc::SYS_read => self.transfer_buffers(Read, descriptor, get_buffer(), None),
+            libc::SYS_read => self.handle_read(descriptor, get_buffer(), None),
             libc::SYS_pread64 => {
-                self.transfer_buffers(Read, descriptor, get_buffer(), decode_offset(arguments[3])?)
+                self.handle_read(descriptor, get_buffer(), decode_offset(arguments[3])?)
             }
-            libc::SYS_write => self.transfer_buffers(Write, descriptor, get_buffer(), None),
-            libc::SYS_pwrite64 => {
-                self.transfer_buffers(Write, descriptor, get_buffer(), decode_offset(arguments[3])?)
-            }
+            libc::SYS_write => self.handle_write(descriptor, Source::Guest(get_buffer()), None),
+            libc::SYS_pwrite64 => self.handle_write(
+                descriptor,
+                Source::Guest(get_buffer()),
+                decode_offset(arguments[3])?,
+            ),
             libc::SYS_readv
             | libc::SYS_preadv
             | libc::SYS_preadv2
@@ -53,11 +54,12 @@ impl Context<'_> {
                     _ => decode_optional_offset(arguments[3], integers[5])?,
                 };
                 let buffers = Buffers::from_vectors(self.guest, arguments[1], arguments[2])?;
-                let direction = match number {
-                    libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => Read,
-                    _ => Write,
-                };
-                self.transfer_buffers(direction, descriptor, buffers, offset)
+                match number {
+                    libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                        self.handle_read(descriptor, buffers, offset)
+                    }
+                    _ => self.handle_write(descriptor, Source::Guest(buffers), offset),
+                }
             }
             libc::SYS_sendfile => {
                 self.copy_file_data((integers[1], arguments[2]), (descriptor, 0), arguments[3])

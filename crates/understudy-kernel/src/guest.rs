@@ -179,11 +179,6 @@ pub trait Guest {
     /// Makes `signal` pending for the calling thread, whose real user is `user_id`.
     fn raise_signal(&mut self, signal: i32, user_id: u32);
 
-    /// Returns whether a long syscall of the calling thread should return [`crate::Outcome::Unfinished`] after each part.
-    fn is_preemptible(&mut self) -> bool {
-        false
-    }
-
     /// Returns the signals pending for the process or the calling thread. Bit 0 is signal 1.
     fn get_pending_signals(&self) -> u64;
 

@@ -116,9 +116,6 @@ impl Kernel {
         if !self.timers.is_empty() {
             self.advance_time(guest.get_time());
         }
-        if let awaited_thread @ Some(_) = self.find_lock_owner(thread, number, arguments) {
-            return Some(Outcome::Unfinished { awaited_thread });
-        }
         let (progress, held_count) = (self.end_wait(thread), self.count_held_files(thread));
         self.waits.bound_files = progress.bound_files;
         let mut context = Context { thread, progress, ..Context::new(self, guest) };
@@ -145,10 +142,7 @@ impl Kernel {
             Err(Failure::NeedsFile) => Outcome::NeedsFile(self.file_system.get_pending_request()),
             Err(Failure::Blocked) => {
                 self.save_progress(thread, progress);
-                match progress.is_split {
-                    true => Outcome::Unfinished { awaited_thread: None },
-                    false => Outcome::Blocked { deadline: progress.deadline },
-                }
+                Outcome::Blocked { deadline: progress.deadline }
             }
         })
     }

@@ -31,7 +31,6 @@ mod process_table;
 mod readiness;
 mod signalfd;
 mod slab;
-mod split_transfer;
 mod timerfd;
 mod transfer;
 mod wait;

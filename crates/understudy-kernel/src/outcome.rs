@@ -3,8 +3,6 @@
 use understudy_protocol::files::FileRequest;
 use understudy_protocol::time::GuestTime;
 
-use crate::guest::ThreadId;
-
 /// A positive Linux error number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Errno(pub i32);
@@ -23,12 +21,6 @@ pub enum Outcome {
     Blocked {
         /// The expiry of the syscall's timeout. It is the same on every repetition.
         deadline: Option<GuestTime>,
-    },
-    /// The syscall is not finished, and no signal interrupts it. Repeat it with the same arguments once other threads
-    /// have had a turn.
-    Unfinished {
-        /// The thread that must run first. Without one, the attempt has taken about as long as a time slice.
-        awaited_thread: Option<ThreadId>,
     },
     /// The whole process is suspended. End the step with this request, and repeat the syscall once
     /// the `FileResult` event is applied.

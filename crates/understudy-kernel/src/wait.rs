@@ -19,7 +19,6 @@ use crate::id_table::IdTable;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
 use crate::readiness::{ERROR, HANGUP};
-use crate::split_transfer::TransferLock;
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
@@ -34,8 +33,6 @@ pub(crate) struct Progress {
     pub is_restartable: bool,
     /// Whether the syscall has had its effect, so that a signal makes it return 0.
     pub succeeds_when_interrupted: bool,
-    /// Whether the syscall runs [in parts](crate::split_transfer), and waits for nothing.
-    pub is_split: bool,
     pub bound_files: BoundFiles,
 }
 
@@ -74,7 +71,6 @@ pub(crate) struct Waits {
     threads: IdTable<ThreadId, ThreadWait>,
     /// Holds each thread at most once.
     woken_threads: VecDeque<ThreadId>,
-    pub transfer_lock: Option<TransferLock>,
     /// Overrides the descriptor table while a blocked syscall is repeated.
     #[serde(skip)]
     pub bound_files: BoundFiles,
@@ -161,9 +157,6 @@ impl Kernel {
         let Some(wait) = self.waits.threads.get_mut(thread) else {
             return Progress::default();
         };
-        if wait.progress.is_split {
-            self.waits.transfer_lock.take_if(|lock| lock.owner == thread);
-        }
         for id in wait.files.drain(..) {
             if let Some(file) = self.files.get_mut(id) {
                 file.waiters.retain(|&(waiter, _)| waiter != thread);

@@ -178,13 +178,6 @@ impl Guest for Executor<'_> {
             .expect("a standard signal for a live thread is never refused");
     }
 
-    fn is_preemptible(&mut self) -> bool {
-        // Any other process can be stopped, and would then keep its lock.
-        !self.has_legacy_slices()
-            && self.get_process_id() == self.task.first_process_id
-            && self.task.threads.get_current().slices.remaining_count.is_some()
-    }
-
     fn get_pending_signals(&self) -> u64 {
         match self.task.threads.has_runnable_thread() {
             true => self.get_pending_mask(),

@@ -261,8 +261,10 @@ impl Executor<'_> {
 
     /// Returns whether no other thread and no timer can need a turn.
     pub fn is_thread_alone(&self) -> bool {
+        let (clock, timeout) = (&self.task.clock, self.task.hang_timeout_seconds.into());
+        let mut processes = self.task.process.iterate_entries();
         !self.has_competing_thread()
-            && !self.task.process.iterate_entries().any(|(_, it)| it.timers.has_armed_timer())
+            && !processes.any(|(_, it)| it.timers.has_armed_timer(clock, timeout))
     }
 
     /// Returns why the match must end, if a thread has run for `seconds` of CPU time without a syscall.

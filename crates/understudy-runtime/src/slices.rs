@@ -432,14 +432,6 @@ impl Executor<'_> {
         self.task.threads.preempt_current(Preemption::SliceEnd);
     }
 
-    /// Switches away from the current thread after a part of a long syscall, which stands for a slice.
-    pub fn end_syscall_part(&mut self) {
-        self.task.threads.get_current_mut().slices.kind = SliceKind::Background;
-        self.profiler.begin_slice(None);
-        self.slice_count += 1;
-        self.end_slice();
-    }
-
     /// Returns whether the slice of the current thread starts the hang timeout. A job that leaves the tick running is
     /// no hang, however long it takes.
     fn has_hang_restarted(&self) -> bool {

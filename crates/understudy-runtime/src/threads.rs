@@ -67,8 +67,6 @@ pub enum WaitKind {
     /// A file result or a clock sample. The syscall is repeated in the next step, and no signal
     /// interrupts it.
     NextRecord,
-    /// The next turn of the thread, in which the syscall is repeated. No signal interrupts it.
-    NextTurn,
     /// The clock sample for `rdtsc` or `rdtscp`. The thread is not in a syscall.
     CounterSample,
     /// A futex wake-up.

@@ -80,9 +80,15 @@ impl Timers {
         self.table.values().filter_map(|timer| clock.get_expiry(timer.deadline?)).min()
     }
 
-    /// Returns whether any timer is armed.
-    pub fn has_armed_timer(&self) -> bool {
-        self.table.values().any(|timer| timer.deadline.is_some())
+    /// Returns whether any timer is armed. A limit of CPU time counts only if a run without a syscall can reach it
+    /// within `hang_timeout_seconds`.
+    pub fn has_armed_timer(&self, clock: &Clock, hang_timeout_seconds: u64) -> bool {
+        let is_reachable = |deadline| {
+            clock.get_remaining(deadline) / NANOSECONDS_PER_SECOND <= hang_timeout_seconds
+        };
+        self.table.iter().any(|(id, timer)| {
+            timer.deadline.is_some_and(|it| !matches!(id, TimerId::CpuLimit(_)) || is_reachable(it))
+        })
     }
 }
 

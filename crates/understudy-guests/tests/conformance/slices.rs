@@ -178,15 +178,42 @@ fn a_background_job_of_page_faults_delays_no_tick() {
     }
 }
 
-#[test]
-fn a_long_read_or_write_runs_in_parts_and_stays_whole() {
-    let mut guest = Guest::build_command("long_transfers.c");
+/// Checks that `file_name` succeeds natively and under the runtime, and that its log replays.
+fn check_long_transfers(file_name: &str) {
+    let guest = Guest::build_command(file_name);
     guest.run_natively(&ExitStatus::Exited(0));
-    guest.program.arguments.push("parts".into());
     let runner = guest.run_to_exit(RunnerOptions::default());
     let Transcript { status, stderr, .. } = runner.get_transcript();
     assert_eq!(status.exit_status, Some(ExitStatus::Exited(0)), "{}", stderr.escape_ascii());
-    check_replay(&runner, status.step.0 / (2 * RESTORE_COUNT));
+    check_replay(&runner, status.step.0.div_ceil(2 * RESTORE_COUNT).max(1));
+}
+
+#[test]
+fn a_long_read_or_write_stays_whole() {
+    check_long_transfers("long_transfers.c");
+}
+
+#[test]
+fn a_truncation_by_path_waits_for_a_long_write() {
+    check_long_transfers("concurrent_saves.c");
+}
+
+#[test]
+#[should_panic(expected = "TS2: no other thread has run")]
+fn other_threads_run_during_a_long_read_or_write() {
+    let runner = Guest::build_command("long_transfers.c parts").run_to_exit(Default::default());
+    let Transcript { status, stderr, .. } = runner.get_transcript();
+    let stderr = String::from_utf8_lossy(stderr);
+    assert!(!stderr.contains("argument_count == 1"), "TS2: no other thread has run");
+    assert_eq!(status.exit_status, Some(ExitStatus::Exited(0)), "{stderr}");
+}
+
+#[test]
+fn a_distant_cpu_limit_causes_no_preemption_of_a_single_thread() {
+    let runner = Guest::build_command("distant_cpu_limit.c").run_to_exit(RunnerOptions::default());
+    let transcript = runner.get_transcript();
+    assert_eq!(transcript.status.exit_status, Some(ExitStatus::Exited(0)));
+    assert_eq!((transcript.preemption_count, transcript.slice_count), (0, 0));
 }
 
 /// Returns the slices of 20 ticks of `heavy_tick.c` in `mode`, after `earlier_tick_count`.

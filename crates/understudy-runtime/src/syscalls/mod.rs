@@ -15,7 +15,7 @@ mod wait;
 use ::syscalls::Sysno;
 pub use attributes::Attributes;
 pub use time::CLOCK_TICKS_PER_SECOND;
-use understudy_kernel::{Errno, IdKind, Outcome, ThreadId};
+use understudy_kernel::{Errno, IdKind, Outcome};
 use understudy_protocol::files::FileRequest;
 
 use crate::executor::Executor;
@@ -37,10 +37,6 @@ enum Action {
     /// The syscall returns this value, and other threads run first if it is part of a polling loop.
     ReturnFromEmptyPoll(u64),
     Block(Wait),
-    /// See [`Outcome::Unfinished`].
-    Repeat {
-        awaited_thread: Option<ThreadId>,
-    },
     /// The process is suspended until the file result arrives.
     RequestFile(FileRequest),
     /// The handler has set the registers itself, or the thread is gone.
@@ -233,7 +229,6 @@ impl Executor<'_> {
                 kind: WaitKind::Descriptor,
                 deadline: deadline.map(Into::into),
             })),
-            Some(Outcome::Unfinished { awaited_thread }) => Ok(Action::Repeat { awaited_thread }),
             Some(Outcome::NeedsFile(request)) => Ok(Action::RequestFile(request)),
             None => {
                 self.report_unsupported(syscall.name());

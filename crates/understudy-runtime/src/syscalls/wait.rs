@@ -81,15 +81,6 @@ impl Executor<'_> {
                 self.record_empty_poll((number.into(), arguments[0]));
             }
             Action::Block(wait) => self.begin_wait(wait),
-            Action::Repeat { awaited_thread } => {
-                self.task.threads.defer_current(WaitKind::NextTurn);
-                if let Some(id) = awaited_thread {
-                    self.task.threads.yield_current();
-                    self.task.threads.move_to_front(id);
-                } else {
-                    self.end_syscall_part();
-                }
-            }
             Action::RequestFile(request) => {
                 self.file_request = Some(request);
                 self.task.threads.defer_current(WaitKind::NextRecord);
@@ -147,9 +138,7 @@ impl Executor<'_> {
         let has_expired =
             wait.deadline.is_some_and(|deadline| self.task.clock.get_remaining(deadline) == 0);
         match wait.kind {
-            WaitKind::Descriptor | WaitKind::NextRecord | WaitKind::NextTurn | WaitKind::Child => {
-                self.attempt_syscall()
-            }
+            WaitKind::Descriptor | WaitKind::NextRecord | WaitKind::Child => self.attempt_syscall(),
             WaitKind::CounterSample => self.finish_counter_read(),
             WaitKind::Signal { mask, information_address }
                 if self.get_pending_mask() & mask != 0 || has_expired =>
@@ -182,7 +171,6 @@ impl Executor<'_> {
         let interruption = match wait.kind {
             WaitKind::Preemption | WaitKind::CounterSample => return,
             WaitKind::Vfork => unreachable!("begin_wait lets no signal interrupt a vfork"),
-            WaitKind::NextTurn => unreachable!("a thread that repeats a syscall does not block"),
             WaitKind::Child => Interruption::Restartable,
             WaitKind::FutexLock | WaitKind::NextRecord => return self.restart_syscall(),
             WaitKind::Descriptor => {
