@@ -4,17 +4,28 @@
 
 **Cause.** Neither an allocation nor a keeper knew the shard of a match. The first failed read ended the request, and the unreachable matches counted as ready for good.
 
-**Fix.** While a shard is silent, both read the pointer of a match in shard 0. An allocation tries the matches of that shard last, and only one of them. After 10 s a keeper shuts down
-its starting and ready matches there, and frees their indexes for replacements. They are stopped once the shard is back.
+**Fix.** While a shard is silent, both read the pointer of a match in shard 0. An allocation tries the matches of that shard last, and only one of them.
+A keeper omits them from its checks and cleanups, each of which would take a timeout.
+
+**Still open.** A pool does not replace its ready matches in that shard.
 
 | Option | Verdict |
 |---|---|
 | Only try the next candidate after a failure | Each costs 2 s |
 | Store the shard in the slot | The slots of an earlier release lack it |
 | Start further matches, and keep the unreachable ones ready | A keeper that still reaches the shard would retire those as surplus, again and again |
+| After 10 s, shut down the starting and ready matches of the shard, replace them, and stop them once it is back | Built in `a6764c5e`, and reverted because of ER3 |
 
-A keeper counts at most 2 s for each plan, so its own pause does not pass for an outage.
+## ER3: the replacement stopped healthy matches
 
-**Cost.** None while all shards answer. An outage of over 10 s restarts the ready matches of that shard, and both sets take memory until it ends.
+An independent test, run by a model, found two regressions of that option:
 
-**Tests.** `allocations_avoid_a_shard_that_is_down_and_its_matches_are_replaced` and `abandons_the_matches_of_a_shard_only_after_a_long_outage_and_no_reserved_one`.
+- A keeper judged a shard by its own connection alone. When only its host was cut off from the shard for 20 s, it stopped 7 healthy matches of a pool of 8, replacements among them.
+- A match that had been shut down still showed `Ready` to its Agones program. A later `Allocate` succeeded, and the match was stopped with its players when the shard returned.
+
+That is worse than a smaller pool. Asking another agent first would fix only the first. A further attempt must not stop a match whose program can still allocate itself.
+
+**Cost.** None while all shards answer.
+
+**Tests.** `allocations_avoid_a_shard_that_is_down_and_its_matches_keep_running` and `stops_no_match_of_an_unreachable_shard`.
+`starts_replacements_for_the_ready_matches_of_an_unreachable_shard` is expected to fail.

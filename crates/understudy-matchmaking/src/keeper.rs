@@ -231,7 +231,6 @@ impl<F: Fleet> Keeper<F> {
             Step::Retire(name) => self.retire_match(pool.revision, name).await,
             Step::Finish(name) => self.finish_match(name).await,
             Step::Release(name) => self.release_match(name).await,
-            Step::Abandon(name) => self.abandon_match(name).await,
         };
         if let Err(error) = result {
             tracing::warn!(pool = self.pool, ?step, %error, "a step of a pool has failed; retrying");
@@ -352,30 +351,6 @@ impl<F: Fleet> Keeper<F> {
         Ok(())
     }
 
-    /// Makes room for a replacement, without the shard of the match. It is stopped once that is back.
-    async fn abandon_match(&self, name: &str) -> Result<(), StoreError> {
-        let current = self.store.read_stored_lifecycle(name).await?;
-        let lifecycle = &current.value;
-        let is_retired = match lifecycle.phase {
-            _ if lifecycle.slot.is_none() => return Ok(()),
-            Phase::Starting | Phase::Ready => lifecycle.allocated_at.is_none(),
-            Phase::Shutdown => lifecycle.is_retired,
-            _ => return Ok(()),
-        };
-        let slot = lifecycle.origin.as_ref().map(|origin| origin.format_slot_name(name));
-        // Its end is no failure of the template.
-        let next = Lifecycle {
-            phase: Phase::Shutdown,
-            is_retired,
-            slot,
-            ready_at: None,
-            ..lifecycle.clone()
-        };
-        tracing::warn!(pool = self.pool, name, "replacing a match whose arbiter shard is down");
-        let transaction = self.store.arbiter.begin_transaction();
-        self.store.commit_lifecycle(transaction, name, &current, next).await.map(drop)
-    }
-
     /// Frees the slot once the match cannot run any more. The record of one that has failed stays, with its output.
     async fn finish_match(&self, name: &str) -> Result<(), StoreError> {
         let (arbiter, started_at) = (&self.store.advisory_arbiter, Instant::now());
@@ -446,7 +421,7 @@ impl<F: Fleet> Keeper<F> {
         let slots =
             slots.iter().filter(|it| matches!(it.slot.phase, Phase::Ready | Phase::Reserved));
         let mut names = Vec::from_iter(slots.map(|it| it.slot.match_name.as_str()));
-        names.retain(|name| !unreachable.contains_key(*name));
+        names.retain(|name| !unreachable.contains(*name));
         let mut checks = Vec::new();
         for index in offset..offset + CHECKED_MATCH_COUNT.min(names.len()) {
             let name = names[index % names.len()];

@@ -1,7 +1,6 @@
 //! Finds the matches whose shard of the arbiter is down. It sends no request while all shards answer.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use understudy_protocol::records::MatchRecord;
@@ -12,9 +11,6 @@ use crate::pool::ListedSlot;
 use crate::store::MatchStore;
 
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
-
-/// A longer time between two plans counts as this much. A keeper that was paused has seen no outage meanwhile.
-const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 impl MatchStore {
     /// Returns the shards after the root that have not answered lately.
@@ -34,9 +30,6 @@ impl MatchStore {
 /// What one keeper knows of the current outages.
 #[derive(Default)]
 pub(crate) struct ShardOutages {
-    /// The time for which each silent shard has been found silent.
-    durations: HashMap<u8, Duration>,
-    sampled_at: Option<Instant>,
     /// The shard of each match of the pool that has a record, while there is an outage.
     shard_indexes: HashMap<String, u8>,
 }
@@ -47,12 +40,8 @@ impl ShardOutages {
         store: &MatchStore,
         slots: &[ListedSlot],
     ) -> Result<UnreachableMatches, StoreError> {
-        let interval = self.sampled_at.replace(Instant::now()).map(|it| it.elapsed());
-        let interval = interval.unwrap_or_default().min(MAX_SAMPLE_INTERVAL);
-        let get_duration =
-            |index| (index, self.durations.get(&index).map_or(Duration::ZERO, |it| *it + interval));
-        self.durations = store.list_silent_shards().into_iter().map(get_duration).collect();
-        let slots = if self.durations.is_empty() { &[] } else { slots };
+        let silent_shards = store.list_silent_shards();
+        let slots = if silent_shards.is_empty() { &[] } else { slots };
         let (mut known_indexes, mut unknown_names) =
             (std::mem::take(&mut self.shard_indexes), Vec::new());
         for name in slots.iter().map(|it| &it.slot.match_name) {
@@ -70,8 +59,7 @@ impl ShardOutages {
         while let Some(entry) = reads.try_next().await? {
             self.shard_indexes.extend(entry);
         }
-        let get_outage =
-            |(name, index): (&String, &u8)| Some((name.clone(), *self.durations.get(index)?));
-        Ok(self.shard_indexes.iter().filter_map(get_outage).collect())
+        let entries = self.shard_indexes.iter().filter(|(_, index)| silent_shards.contains(index));
+        Ok(entries.map(|(name, _)| name.clone()).collect())
     }
 }

@@ -3,7 +3,7 @@
 //! Several keepers plan at once, from listings of different ages. Each takes the lowest free indexes and
 //! retires the highest ones, so their plans overlap, and the conditions of their writes admit each step once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use understudy_operator::api::Phase;
@@ -20,11 +20,9 @@ const STARTS_PER_HOST: usize = 8;
 const MAX_STEP_COUNT: usize = 256;
 /// After this time any keeper repeats a start whose agent seems to run. A program must listen within 120 s.
 const START_ADOPTION_DELAY: Duration = Duration::from_secs(130);
-/// The matches of a shard of the arbiter are replaced once it has been down for this time, which exceeds an election.
-const MAX_SHARD_OUTAGE: Duration = Duration::from_secs(10);
 
-/// The names of the matches whose shard of the arbiter does not answer, with the time for which it has not.
-pub(crate) type UnreachableMatches = HashMap<String, Duration>;
+/// The names of the matches whose shard of the arbiter does not answer this keeper. Other hosts may still reach it.
+pub(crate) type UnreachableMatches = HashSet<String>;
 
 /// One step towards the state that a pool aims for. All but the first name a match.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -39,8 +37,6 @@ pub(crate) enum Step {
     Finish(String),
     /// Free the slot of the match, whose allocation the arbiter may have lost.
     Release(String),
-    /// Shut the match down and free its index, since its shard of the arbiter is down.
-    Abandon(String),
 }
 
 /// Returns the steps that `own_agent` takes. `running_agents` are those that it does not suspect.
@@ -101,16 +97,12 @@ pub(crate) fn plan_steps(
             || measure_distance(now, start.requested_at) > START_ADOPTION_DELAY;
         is_own.then(|| Step::Start(listed.slot.match_name.clone(), start))
     }));
-    let cleanups = slots.iter().filter_map(|ListedSlot { slot, index, .. }| {
-        let name = || slot.match_name.clone();
-        match (slot.phase, unreachable.get(&slot.match_name)) {
-            (Phase::Allocated, _) => Some(Step::Release(name())),
-            (Phase::Shutdown, None) => Some(Step::Finish(name())),
-            (_, Some(outage)) if *outage < MAX_SHARD_OUTAGE => None,
-            (Phase::Shutdown, Some(_)) => index.map(|_| Step::Abandon(name())),
-            (Phase::Starting | Phase::Ready, Some(_)) => Some(Step::Abandon(name())),
-            _ => None,
+    let cleanups = slots.iter().filter_map(|ListedSlot { slot, .. }| match slot.phase {
+        Phase::Shutdown if !unreachable.contains(&slot.match_name) => {
+            Some(Step::Finish(slot.match_name.clone()))
         }
+        Phase::Allocated => Some(Step::Release(slot.match_name.clone())),
+        _ => None,
     });
     steps.extend(cleanups.take(MAX_STEP_COUNT));
     steps
@@ -151,7 +143,7 @@ mod tests {
             slots,
             OWN,
             &[OWN, OTHER],
-            &HashMap::new(),
+            &HashSet::new(),
             WallTime(seconds * 1_000_000_000),
         )
     }
@@ -239,19 +231,27 @@ mod tests {
         );
     }
 
+    fn plan_during_outage(pool: &PoolRecord, slots: &[ListedSlot]) -> Vec<Step> {
+        let unreachable = slots.iter().map(|it| it.slot.match_name.clone()).collect();
+        plan_steps(pool, slots, OWN, &[OWN, OTHER], &unreachable, WallTime(0))
+    }
+
     #[test]
-    fn abandons_the_matches_of_a_shard_only_after_a_long_outage_and_no_reserved_one() {
-        let phases =
-            [Phase::Starting, Phase::Ready, Phase::Shutdown, Phase::Reserved, Phase::Shutdown];
-        let mut slots = create_slots("new", &phases);
-        slots[4].index = None;
-        let plan_after = |outage| {
-            let unreachable = slots.iter().map(|it| (it.slot.match_name.clone(), outage)).collect();
-            plan_steps(&create_pool(3), &slots, OWN, &[OWN, OTHER], &unreachable, WallTime(0))
-        };
-        assert_eq!(plan_after(MAX_SHARD_OUTAGE / 2), []);
-        let expected = ["new0", "new1", "new2"].map(|name| Step::Abandon(name.into()));
-        assert_eq!(plan_after(MAX_SHARD_OUTAGE), expected);
+    fn stops_no_match_of_an_unreachable_shard() {
+        let phases = [Phase::Starting, Phase::Ready, Phase::Shutdown, Phase::Reserved];
+        let mut steps = plan_during_outage(&create_pool(3), &create_slots("new", &phases));
+        steps.retain(|step| !matches!(step, Step::Fill(_)));
+        assert_eq!(steps, []);
+    }
+
+    #[test]
+    #[should_panic(expected = "BO5: no match is started")]
+    fn starts_replacements_for_the_ready_matches_of_an_unreachable_shard() {
+        let steps = plan_during_outage(&create_pool(2), &create_slots("new", &[Phase::Ready; 2]));
+        assert!(
+            steps.iter().any(|step| matches!(step, Step::Fill(_))),
+            "BO5: no match is started although all ready matches are unreachable: {steps:?}"
+        );
     }
 
     #[test]
@@ -260,6 +260,6 @@ mod tests {
         let expected = [Step::Start("new0".into(), START)];
         assert_eq!(plan_at(&pool, &slots, 100), []);
         assert_eq!(plan_at(&pool, &slots, 131), expected);
-        assert_eq!(plan_steps(&pool, &slots, OWN, &[OWN], &HashMap::new(), WallTime(0)), expected);
+        assert_eq!(plan_steps(&pool, &slots, OWN, &[OWN], &HashSet::new(), WallTime(0)), expected);
     }
 }

@@ -144,9 +144,7 @@ impl MatchStore {
         transaction.require_revision::<Lifecycle>(name, *revision);
         transaction.put_record(name, &next)?;
         delete_dependent_keys(&mut transaction, current, &next);
-        if let Some(slot_name) =
-            next.slot.as_ref().filter(|_| next.phase != current.phase || next.slot != current.slot)
-        {
+        if let Some(slot_name) = next.slot.as_ref().filter(|_| next.phase != current.phase) {
             let slot = Slot { match_name: name.into(), phase: next.phase, start: None };
             transaction.put_record(slot_name, &slot)?;
         }

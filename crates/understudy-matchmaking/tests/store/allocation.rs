@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
@@ -204,8 +205,9 @@ async fn a_data_loss_restores_the_pool_and_allocates_no_earlier_match() {
 }
 
 #[tokio::test]
-async fn allocations_avoid_a_shard_that_is_down_and_its_matches_are_replaced() {
+async fn allocations_avoid_a_shard_that_is_down_and_its_matches_keep_running() {
     const WARM_COUNT: u32 = 24;
+    const OUTAGE_DURATION: Duration = Duration::from_secs(15);
     let (root, mut shard) = tokio::join!(start_etcd(1), start_etcd(1));
     let (operator, endpoints) =
         (Arbiter::connect_client(&root.get_config()).await.unwrap(), shard.get_endpoints());
@@ -237,19 +239,14 @@ async fn allocations_avoid_a_shard_that_is_down_and_its_matches_are_replaced() {
     let error = agent.try_allocation("last", &AllocateRequest::default()).await.unwrap_err();
     assert!(is_transient(&error), "{error}");
 
-    // The slots of the abandoned matches stay until those are stopped.
+    // The keepers replace the allocated matches, and stop none.
     agent.start_keepers();
-    let slot_count = 2 * WARM_COUNT as usize - root_names.len();
-    let has_replacements =
-        async || agent.store.count_unallocated_matches(POOL).await.is_ok_and(|it| it == slot_count);
-    wait_until_async(has_replacements, TIMEOUT).await;
     agent.wait_for_pool(|pool| pool.ready_count == WARM_COUNT).await;
+    tokio::time::sleep(OUTAGE_DURATION).await;
     shard.restart_member(0).unwrap();
     wait_until_async(async || agent.count_records::<1>().await == u64::from(WARM_COUNT), TIMEOUT)
         .await;
     let running = agent.list_running_matches().await;
-    assert_eq!(
-        BTreeSet::from_iter(matches.into_keys().filter(|it| running.contains_key(it))),
-        root_names
-    );
+    let stopped_names = Vec::from_iter(matches.keys().filter(|it| !running.contains_key(*it)));
+    assert!(stopped_names.is_empty(), "the outage has stopped {stopped_names:?}");
 }
