@@ -109,8 +109,8 @@ pub struct HostSample {
     pub etcd_request_count: u64,
     /// The number of other hosts in the cell, with each of which the agent keeps a link and heartbeats.
     pub partner_count: usize,
-    /// Whether the host refuses new replicas.
     pub is_reachable: bool,
+    /// Whether the host refuses new replicas.
     pub is_cordoned: bool,
     pub is_unusable: bool,
     /// Whether the compatibility class of the host refuses new matches, or will soon.

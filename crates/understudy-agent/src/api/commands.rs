@@ -9,11 +9,15 @@ use axum::extract::State;
 use axum::http::{Method, StatusCode};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use understudy_core::placement::planner::{Replacement, list_other_hosts};
+use understudy_core::placement::{HostSummary, Rank};
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MigrateRequest, validate_name};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
-use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{MatchRecord, ReconfigurationCause, ReconfigurationReport};
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::records::{
+    HostRecord, MatchRecord, ReconfigurationCause, ReconfigurationReport,
+};
 use understudy_results::list_holders;
 
 use super::error::{ApiResult, RequestError};
@@ -123,17 +127,16 @@ pub(super) async fn migrate_match(
     let result = state.node.migrate_replica(record.descriptor.id, to_host.clone()).await;
     let mut later_view = state.reread_match(&view).await?;
     // A target that had a later member has only exchanged roles with this one.
-    let names =
-        Vec::from_iter(later_view.get_record().list_members().map(|it| it.host.name.clone()));
-    let hosts = state.node.get_membership().list_hosts();
     if result.is_ok()
         && to_host.as_ref().is_some_and(|host| find_member_index(record, host).is_some())
-        && names.contains(from_host)
-        && has_free_host(&source.record.value, &names, &hosts)
     {
-        // If that host refuses the copy, the exchange remains the result.
-        let _ = state.node.migrate_replica(record.descriptor.id, None).await;
-        later_view = state.reread_match(&view).await?;
+        let hosts = state.node.get_membership().list_hosts();
+        let agents = list_successor_agents(&source.record.value, later_view.get_record(), &hosts);
+        if !agents.is_empty() {
+            // If none of them takes the copy, the exchange remains the result.
+            let _ = state.node.migrate_while_available(record.descriptor.id, agents).await;
+            later_view = state.reread_match(&view).await?;
+        }
     }
     later_view.require_running()?;
     let later_record = later_view.get_record();
@@ -162,6 +165,25 @@ pub(super) async fn migrate_match(
         Err(error) => (ErrorCode::Conflict, error.to_string()),
     };
     Err(RequestError::new(code, format!("cannot move match {name} off host {from_host}: {reason}")))
+}
+
+/// Returns the agents of the free `hosts` that may replace the member of `record` on `source`. Placement
+/// refuses a host that would separate the members less well.
+fn list_successor_agents(
+    source: &HostRecord,
+    record: &MatchRecord,
+    hosts: &[HostSummary],
+) -> Vec<AgentId> {
+    let Some(index) = find_member_index(record, &source.identity.name) else { return Vec::new() };
+    let member_hosts = Vec::from_iter(record.list_members().map(|member| &member.host));
+    let names = Vec::from_iter(member_hosts.iter().map(|host| host.name.clone()));
+    let other_hosts = list_other_hosts(&member_hosts, index);
+    let replacement = Replacement::new(Rank::from_index(index), member_hosts[index], &other_hosts);
+    let is_successor = |host: &&HostSummary| {
+        has_free_host(source, &names, std::slice::from_ref(host))
+            && replacement.allows_host(&host.record.identity, &other_hosts)
+    };
+    hosts.iter().filter(is_successor).map(|host| host.record.identity.agent).collect()
 }
 
 fn find_member_index(record: &MatchRecord, host: &str) -> Option<usize> {

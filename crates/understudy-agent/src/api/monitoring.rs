@@ -115,7 +115,8 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
         return match state.node.get_membership().is_reachable() {
             true => Ok("ok\n"),
             false => refuse(
-                "no other agent reaches this one; open the port of peer_address for UDP and TCP",
+                "no other agent reaches this one; open the port of peer_address for UDP and TCP, \
+                 on this host and on the other hosts of its compatibility class",
             ),
         };
     }

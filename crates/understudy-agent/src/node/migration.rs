@@ -97,19 +97,31 @@ impl Node {
         self.depart_until(id, Departure::Migration(target_host), pending()).await
     }
 
+    /// Migrates to the host that placement chooses, unless all `target_agents` fail or stop accepting replicas.
+    pub(crate) async fn migrate_while_available(
+        &self,
+        id: MatchId,
+        target_agents: Vec<AgentId>,
+    ) -> Result<(), CommandError> {
+        let withdrawal = self.clone().wait_for_loss_of_targets(target_agents);
+        self.depart_until(id, Departure::Migration(None), withdrawal).await
+    }
+
+    /// Returns once none of `agents` runs and accepts replicas.
+    async fn wait_for_loss_of_targets(self, agents: Vec<AgentId>) -> CommandError {
+        while agents.iter().any(|&agent| is_target_available(&self.host.membership, agent)) {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        CommandError::MigrationTargetFailed
+    }
+
     /// Migrates to `target`, unless that fails, stops accepting replicas, or comes to separate the members less well.
     pub(super) async fn migrate_to_host(
         &self,
         id: MatchId,
         target: HostIdentity,
     ) -> Result<(), CommandError> {
-        let (host, agent) = (self.host.clone(), target.agent);
-        let withdrawal = async move {
-            while is_target_available(&host.membership, agent) {
-                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-            }
-            CommandError::MigrationTargetFailed
-        };
+        let withdrawal = self.clone().wait_for_loss_of_targets(vec![target.agent]);
         self.depart_until(id, Departure::Relocation(target.name), withdrawal).await
     }
 

@@ -87,6 +87,20 @@ fn member_leaves_for_a_free_host_after_an_exchange_with_the_named_one() {
 }
 
 #[test]
+fn exchange_does_not_wait_for_a_free_host_in_the_rack_of_another_member() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --racks 3 --failure-timeout 2s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));
+    // host-4 joins the rack of host-1.
+    cluster.run_command("cluster up --state-dir cluster --hosts 4 --racks 3");
+    thread::scope(|scope| {
+        let migration =
+            scope.spawn(|| cluster.read_json("match migrate one --from host-2 --to host-3"));
+        wait_until(|| migration.is_finished(), TIMEOUT / 2);
+        assert_eq!(migration.join().unwrap()["members"], json!(["host-1", "host-3", "host-2"]));
+    });
+}
+
+#[test]
 fn a_repeated_migration_succeeds_without_a_move_only_while_no_host_is_free() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
     cluster.start_match("one", &format!("{MEMBER_OPTIONS} --copies 3"));

@@ -231,6 +231,8 @@ async fn restarted_agent_is_not_ready_while_no_live_partner_reaches_it() {
     cluster.restart_dead_agents();
     let readiness = fetch_text("GET /readyz");
     assert!(readiness.contains("no other agent reaches this one"), "{readiness}");
+    // The only partner may be the host whose port is blocked.
+    assert!(readiness.contains("the other hosts of its compatibility class"), "{readiness}");
     assert!(fetch_text("GET /metrics").contains("understudy_reachable 0\n"));
 }
 
