@@ -1,5 +1,7 @@
 # The full fleet with faster takeovers
 
+[A later run](full-fleet-rerun.md) has the current figures. It follows the analysis of these gaps in [OL1](bugs/OL1-late-members.md), [OL2](bugs/OL2-hand-overs-flood-one-host.md) and [the restore](restore-at-scale.md), which corrects some guesses below.
+
 ## The questions
 
 1. **On 40 hosts:** what does a host with 150 primaries spend its CPU on, and which stage of a takeover waits for what, now that the default `system_paths` apply? One machine cannot say, since its agents share their cores and have no network between them. One cell of 40 hosts is the smallest fleet in which a host has as many partners as at full size.

@@ -409,7 +409,8 @@ mod tests {
         let ([root, _other], arbiter) = start_shards().await;
         let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
         let store = shards.get_store(create_call(), 1).await.unwrap();
-        let keys = Vec::from_iter((0..600).map(|index| format!("matches/{index:03}")));
+        // Only the second page, which has 600 keys, reads a range of the root.
+        let keys = Vec::from_iter((0..1100).map(|index| format!("matches/{index:04}")));
         for keys in keys.chunks(100) {
             let writes =
                 keys.iter().map(|key| store.write_key(create_call(), key, None, Some(b"shard")));
@@ -417,7 +418,7 @@ mod tests {
         }
         shards
             .root
-            .write_key(create_call(), "matches/300-root", None, Some(&[b'x'; 4096]))
+            .write_key(create_call(), "matches/0800-root", None, Some(&[b'x'; 4096]))
             .await
             .unwrap();
 
@@ -431,12 +432,13 @@ mod tests {
         );
         tokio::spawn(run_relay(listener, url.replace("http://", ""), b'x', Arc::clone(&cut_count)));
         let relayed = Arbiter::connect_client(&config).await.unwrap();
+        // A scan whose first page is slow keeps its pages short, and reads no range.
+        let has_failed_range = || cut_count.load(Ordering::Relaxed) > 0;
         wait_until_async(
-            async || relayed.restore_pointers().await.is_ok(),
+            async || relayed.restore_pointers().await.is_ok() && has_failed_range(),
             Duration::from_secs(60),
         )
         .await;
-        assert!(cut_count.load(Ordering::Relaxed) > 0, "no range has failed");
         let reads = keys.iter().map(|key| shards.root.read_key(create_call(), key));
         let entries = futures_util::future::try_join_all(reads).await.unwrap();
         assert!(entries.iter().all(|it| it.as_ref().and_then(decode_pointer) == Some(1)));

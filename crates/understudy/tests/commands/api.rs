@@ -110,7 +110,7 @@ fn every_documented_operation_exists_and_requires_its_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 39);
+    assert_eq!(operation_count, 40);
     let (status, error) = fetch_json(&cluster, "PUT /v1/matches", "");
     assert_eq!((status, &error["code"]), (405, &json!("invalid_request")));
     for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
