@@ -100,8 +100,9 @@ mod tests {
 
     #[test]
     fn only_two_consecutive_late_answers_lengthen_the_lease() {
-        let convert_time = |milliseconds| HostTime(0) + Duration::from_millis(milliseconds);
-        let mut response_time = ResponseTime::new(HostTime(0));
+        // `HostTime(0)` means that no request has been answered.
+        let convert_time = |milliseconds| HostTime(1) + Duration::from_millis(milliseconds);
+        let mut response_time = ResponseTime::new(convert_time(0));
         // The times of a request and of its answer, and the resulting lease.
         for (requested_at, now, expected_milliseconds) in
             [(0, 1, 0), (10, 500, 2), (20, 501, 2), (510, 700, 380), (700, 702, 4)]
