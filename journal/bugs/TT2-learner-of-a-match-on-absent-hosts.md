@@ -5,7 +5,7 @@
 **Symptom.** `the_name_of_a_match_on_absent_hosts_stays_taken_until_an_operator_declares_them_dead` cuts both members of a match off from etcd, empties etcd twice, and declares their hosts dead. It then expects the name to be free. The match was listed as lost instead.
 
 **Cause.** The log of `host-1`, which is no member, shows a learner of that match, which retired 1.2 s after the second loss. A host offers the saved record of a match that it has left, and `accept-records` records a match whose members are declared dead as lost.
-That answer fits what the operator declared, so the test assumes too much: that no other host knows the match. I infer that the learner began because one member counted as cut off from etcd before the other did. No log shows that decision.
+That fits what the operator declared. But the manual says that such a match plays on without a record, and a recorded end stops any replica that still runs, so a second reader counts it as a broken promise. I infer that the learner began because one member counted as cut off from etcd before the other did. No log shows that decision.
 
 **Tried.**
 
@@ -16,4 +16,4 @@ That answer fits what the operator declared, so the test assumes too much: that 
 
 Not tried: a third large host that is cut off as well, or other hosts that restart with less capacity once the match runs.
 
-The test is unchanged. It runs in the profile `timing`, whose result `scripts/test` prints without failing.
+The steps of the test are unchanged. It runs in the profile `timing`, whose result `scripts/test` prints without failing. Its part before the declaration also runs as `…_stays_taken_through_two_losses`, which gates.

@@ -432,13 +432,19 @@ mod tests {
         );
         tokio::spawn(run_relay(listener, url.replace("http://", ""), b'x', Arc::clone(&cut_count)));
         let relayed = Arbiter::connect_client(&config).await.unwrap();
-        // A scan whose first page is slow keeps its pages short, and reads no range.
-        let has_failed_range = || cut_count.load(Ordering::Relaxed) > 0;
-        wait_until_async(
-            async || relayed.restore_pointers().await.is_ok() && has_failed_range(),
-            Duration::from_secs(60),
-        )
-        .await;
+        let restore_with_failed_range = async || {
+            let is_restored = relayed.restore_pointers().await.is_ok();
+            let has_failed_range = cut_count.load(Ordering::Relaxed) > 0;
+            // A scan whose first page is slow keeps its pages short, and reads no range. Its pointers do not count.
+            for key in keys.iter().filter(|_| !has_failed_range) {
+                if let Some(entry) = shards.root.read_key(create_call(), key).await.unwrap() {
+                    let revision = Some(entry.revision);
+                    shards.root.write_key(create_call(), key, revision, None).await.unwrap();
+                }
+            }
+            is_restored && has_failed_range
+        };
+        wait_until_async(restore_with_failed_range, Duration::from_secs(60)).await;
         let reads = keys.iter().map(|key| shards.root.read_key(create_call(), key));
         let entries = futures_util::future::try_join_all(reads).await.unwrap();
         assert!(entries.iter().all(|it| it.as_ref().and_then(decode_pointer) == Some(1)));

@@ -389,7 +389,17 @@ async fn one_follower_that_reaches_the_emptied_arbiter_keeps_the_name_of_its_mat
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_name_of_a_match_on_absent_hosts_stays_taken_through_two_losses() {
+    check_name_of_absent_match(false).await;
+}
+
+/// `scripts/test` ignores a failure of this test (TT2).
+#[tokio::test(flavor = "multi_thread")]
 async fn the_name_of_a_match_on_absent_hosts_stays_taken_until_an_operator_declares_them_dead() {
+    check_name_of_absent_match(true).await;
+}
+
+async fn check_name_of_absent_match(declares_hosts_dead: bool) {
     let (mut etcd, cluster) = start_hosts(4).await;
     let (url, connection) = (etcd.get_endpoints().remove(0), watch::Sender::new(true));
     let relay_url = start_relay(url.replace("http://", ""), connection.subscribe()).await;
@@ -428,6 +438,9 @@ async fn the_name_of_a_match_on_absent_hosts_stays_taken_until_an_operator_decla
     // A second loss waits for them too.
     etcd.replace_data(None).await.unwrap();
     wait_until(names_absent_hosts, TIMEOUT);
+    if !declares_hosts_dead {
+        return;
+    }
 
     // The declaration is wrong. The match plays on, and is restored once its name is free.
     cluster.run_command(&format!("cluster accept-records {AGENT_CONFIG}"));
