@@ -41,5 +41,12 @@ That is about 5% of the requests of an added shard in the large run. The leaders
 **The one large run failed, and the cause is not known.** It had 100 agents of `782ea1e1`, 10,000 running and 131,505 ended matches of two copies, and one etcd member for each shard, all on 32 cores with 125 GiB and all state in memory.
 The set-up took 487 s, after which the shards used 2,109, 868, 591 and 452 MiB. The first restore then took about 260 s, and one etcd had exited by its end. The script printed neither the exit code nor the times; it now names the exit.
 
-The machine may have lacked memory for 20,000 match processes beside the snapshots, or the recovery may have made etcd grow. A run with `--running-count 3000` would tell.
+I had suspected the memory of the machine, or a growth of etcd. One run of `699bc6ae` at each of two smaller sizes shows neither, and no record differed:
+
+| Running, ended | Running records back | First listing | Peak of an etcd over its usual memory | Least free memory | Threads: before, peak |
+|---|---|---|---|---|---|
+| 3,000, 37,679 | 2.5 to 4.6 s | 10.4 s | 0.81 | 114 GiB | 10,753, 18,060 |
+| 10,000, 1,800 | 3.8 to 4.4 s | 10.8 s | 1.19 | 111 GiB | 24,372, 27,512 |
+
+That machine has a `kernel.pid_max` of 32,768, and etcd exits if it cannot create a thread, so I infer that the large run had no process IDs left. The defaults of the script with a higher limit would tell.
 So the targets of 10 s, 60 s and twice the memory are **still not shown** with that many ended matches. 60,000 running ones do not fit on one machine.

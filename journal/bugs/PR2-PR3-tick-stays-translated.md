@@ -38,7 +38,19 @@ A thread of a pool that runs nearly all ticks, each of several slices, now becom
 and a job of less than 3 s still meets no trial. In one run at a load average of 85, ticks of 64 to 123 ms fell to 21 to 55 ms after 107 ticks. After 77 more, the scheduler of Go moved the tick to another thread, which must prove itself again. Another run had only 21.8 ticks a second in its second 10 s, against 30 natively. Moving the result of the trial with the tick is the next thing to measure. The price is that of `fea19856`: the first long goroutine after that stalls the tick, for 1 s at most.
 A job that never ends fails a trial about every 17 s, with one longer gap. Test: `a_tick_on_the_thread_of_a_scheduler_becomes_native_only_after_it_has_long_been_late`.
 
-`scripts/measure_tick_rates.py` measures six such servers through a cluster. It has no result from a quiet machine yet.
+`scripts/measure_tick_rates.py` measures six such servers through a cluster. These are the medians of three alternating runs of `fea19856` and `699bc6ae` on a quiet AMD EPYC machine with 32 cores, in ticks a second and the longest gap in ms. A tick takes about 22 ms natively.
+
+| Server | First 5 s: old; new | Seconds 5 to 20: old; new | Worst new rate in those |
+|---|---|---|---|
+| C++ | 30.0, 62; 28.4, 69 | 30.0, 64; 30.0, 51 | 29.2 |
+| Go | 29.7, 68; **23.5**, 69 | 29.8, 84; **22.9**, 75 | 20.1 |
+| Java | 19.7, 292; 23.7, 236 | 29.9, 67; 29.2, 71 | 28.2 |
+| Node | 29.7, 61; **26.9, 87** | 30.0, 88; 29.7, 89 | 28.8 |
+| Python | 29.8, 69; **23.8, 117** | 29.9, 62; 28.4, 62 | 26.8 |
+| A JIT | 29.9, 57; **26.8, 80** | 30.0, 45; 30.0, 44 | 30.0 |
+
+**The aim of 5% is missed** in the first seconds, and by Go throughout. The script calibrates in each run, so the two builds did not get equal work; passing both to one invocation would avoid that.
+[A patch](../probes/go_tick_changes_thread.patch) keeps the tick of Go native when it moves to another thread. It passes the tests of Go, and is not applied, since its gain was never measured.
 
 **Still open.** A tick of Go that is on time or changes its thread, a recorded match, and a tick beside a preempted job stay translated, and so do the workers of a parallel tick.
 
