@@ -52,10 +52,19 @@ def write_host_configs():
         pathlib.Path(f"{host}.toml").write_text(text)
 
 
+def download_stream(binary, command, name, *options, host):
+    """Release fea19856 records no length for a lost match, so its download fails after the last byte."""
+    result = run_command(binary, "match", command, name, *options, host=host, check=False)
+    if result.returncode and not (name == "lost" and b"may be incomplete" in result.stderr):
+        raise RuntimeError(f"{command} of {name} through {host}: {result.stderr.decode()}")
+    return result
+
+
 def read_results(binary, name, host):
     shutil.rmtree("files", ignore_errors=True)
-    output = run_command(binary, "match", "logs", name, host=host).stdout
-    run_command(binary, "match", "recording", name, "--output", "recording", host=host)
+    output = download_stream(binary, "logs", name, host=host).stdout
+    if download_stream(binary, "recording", name, "--output", "recording", host=host).returncode:
+        os.replace("recording.partial", "recording")
     arguments = ("match", "files", name, "--output-dir", "files")
     run_command(binary, *arguments, host=host, check=name != "lost")
     paths = filter(pathlib.Path.is_file, pathlib.Path("files").rglob("*"))

@@ -63,7 +63,7 @@ pub struct HostRemoval {
 
 /// Deletes the expired tombstones of matches, in 256 buckets.
 ///
-/// The expiry is by the clock of another host, so a tombstone must also have existed for [`MIN_TOMBSTONE_LIFETIME`]
+/// The expiry is by the clock of another host, so a tombstone must also have existed for `MIN_TOMBSTONE_LIFETIME`
 /// by the monotonic clock of this one.
 pub struct TombstoneSweeper {
     arbiter: Arbiter,
